@@ -17,10 +17,11 @@ import (
 // them. Its rules are not indexed, so ask before about paths.
 type draft struct {
 	state.Policy
-	before *state.Policy
-	grants []format.Grant
-	escrow []format.Grant // of the new keys
-	rotate bool           // every zone gets a new secret
+	before      *state.Policy
+	grants      []format.Grant
+	escrow      []format.Grant // of the new keys
+	rotate      bool           // every zone gets a new secret
+	newlyPurged []format.Hash
 	// repeatable says that making the same change again replaces every key. Grants that
 	// do not fit in the amendment can then follow it, since an interruption can be mended.
 	repeatable bool
@@ -82,7 +83,7 @@ func (d *draft) edits() *format.Edits {
 	e := &format.Edits{
 		Nodes: changed(p.Nodes, d.Nodes), Groups: changed(p.Groups, d.Groups), Users: changed(p.Users, d.Users),
 		Devices: changed(p.Devices, d.Devices), Rules: changed(p.Rules, d.Rules), Keys: d.Keys[len(p.Keys):],
-		Snapshots: changed(p.Snapshots, d.Snapshots), Quotas: changed(p.Quotas, d.Quotas),
+		Snapshots: changed(p.Snapshots, d.Snapshots), Quotas: changed(p.Quotas, d.Quotas), Purged: d.newlyPurged,
 	}
 	if d.Settings != p.Settings {
 		e.Settings = &d.Settings

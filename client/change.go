@@ -241,6 +241,9 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	if int(h.zone) < len(p.Rules) && p.Rules[h.zone].Removed {
 		return sealed, errZoneEnded
 	}
+	if p.IsPurged(h.content.ref.Root) {
+		return sealed, ErrPurged
+	}
 	if at.depth < int(h.minZoneDepth) {
 		return sealed, errExposed
 	}

@@ -45,6 +45,9 @@ type Version struct {
 	Info *Info // nil if the path became empty; [Client.OpenInfo] reads any other
 	// Fenced says that its update was [Change.Under] a lock or a lease.
 	Fenced bool `json:"-"`
+
+	tags  format.Path
+	cause *format.Change // nil at the horizon
 }
 
 // A Log is the history of a path.
@@ -197,7 +200,7 @@ func (l *Log) eachSince(ctx context.Context, era *answer, began uint64, visit fu
 
 func versionsOf(now *answer, step *device.TraceStep) (versions []Version) {
 	add := func(e Event, child *state.Child) {
-		v := Version{Event: e}
+		v := Version{Event: e, tags: now.tags}
 		if d := now.decoder; child != nil {
 			d.epoch = e.Epoch
 			v.Info = new(d.info(now.name, &child.Entry, child.Tree))
@@ -208,6 +211,7 @@ func versionsOf(now *answer, step *device.TraceStep) (versions []Version) {
 		u := &r.By.Update
 		add(newEvent(now.policy, actionNames[u.Changes[r.Change].Action], r.By.Device, u.Time, step.UnchangedSince), r.Child)
 		versions[len(versions)-1].Fenced = len(u.Fences) > 0
+		versions[len(versions)-1].cause = new(u.Changes[r.Change])
 	}
 	if oldest := step.Before.Child; step.Last && oldest != nil {
 		add(newEvent(now.policy, "", oldest.Entry.Version.Device(), oldest.Entry.Ctime, step.Size), oldest)

@@ -61,7 +61,7 @@ func (c *Client) QuotasAt(ctx context.Context, dir string) ([]Quota, error) {
 		}
 		return ids
 	}
-	names := strings.Split(path.Clean("/" + dir)[1:], "/")
+	names, _ := split(dir) // locate has checked it
 	spell := func(_ *state.Policy, above format.Path) (string, error) {
 		return "/" + path.Join(names[:len(above)]...), nil
 	}

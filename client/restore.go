@@ -105,8 +105,14 @@ func (v *View) Restore(ctx context.Context, name string, progress func(changes i
 		}
 	}
 	r := &restorer{view: v, policy: then, progress: progress}
-	if err := r.run(ctx, now, path.Clean(name)); err != nil || len(r.impossible) == 0 {
+	if err := r.run(ctx, now, path.Clean(name)); err != nil {
 		return err
+	}
+	if len(r.purged) > 0 {
+		return fail("restore", r.purged[0], because(ErrPurged, "%v; all but %d entries were restored", ErrPurged, len(r.purged)+len(r.impossible)))
+	}
+	if len(r.impossible) == 0 {
+		return nil
 	}
 	return fail("restore", r.impossible[0], because(ErrInvalid, "no symlink can have its target; all but %d such entries were restored", len(r.impossible)))
 }
@@ -156,6 +162,7 @@ type restorer struct {
 	progress   func(int)
 	queue      []Change
 	impossible []string // the symlinks that it has left out
+	purged     []string // and the files
 
 	firstNames map[uint64]string // where each linked file of the view has been put
 	copies     map[string]Change // what to put at a further name if it cannot be linked
@@ -167,10 +174,7 @@ func (r *restorer) revert(ctx context.Context, d Difference) error {
 		return fail("restore", d.Path, errNotReader)
 	case d.After == nil:
 		return r.add(ctx, RemoveAll(d.Path))
-	case d.After.Scratch:
-		return nil
-	case isImpossible(d.After):
-		r.impossible = append(r.impossible, d.Path)
+	case r.leavesOut(d.Path, d.After):
 		return nil
 	case d.Before != nil && d.Before.IsDir() && d.After.IsDir():
 		if err := r.checkExposure(ctx, d.Path); err != nil {
@@ -190,6 +194,20 @@ func (r *restorer) revert(ctx context.Context, d Difference) error {
 	return r.recreate(ctx, d.Path, d.After)
 }
 
+// leavesOut reports whether an entry cannot be restored, and notes it unless that was to be expected.
+func (r *restorer) leavesOut(name string, info *Info) bool {
+	switch {
+	case info.Scratch:
+	case isImpossible(info):
+		r.impossible = append(r.impossible, name)
+	case r.view.client.isPurged(info.ref.Root):
+		r.purged = append(r.purged, name)
+	default:
+		return false
+	}
+	return true
+}
+
 // isImpossible reports whether an entry is a symlink whose target this client would refuse to save.
 func isImpossible(info *Info) bool {
 	link := Symlink(info.Name, info.Target, Attr{})
@@ -201,11 +219,7 @@ func (r *restorer) checkExposure(ctx context.Context, name string) error {
 }
 
 func (r *restorer) recreate(ctx context.Context, name string, info *Info) error {
-	if info.Scratch {
-		return nil
-	}
-	if isImpossible(info) {
-		r.impossible = append(r.impossible, name)
+	if r.leavesOut(name, info) {
 		return nil
 	}
 	if err := r.checkExposure(ctx, name); err != nil {

@@ -165,8 +165,8 @@ func (c *Client) countBases(ctx context.Context, quotas []format.Quota) error {
 		q := &quotas[i]
 		count := whole
 		if count == nil || len(q.Path) > 0 {
-			count = newTreeCount(view, q.Path)
-			if err := count.run(ctx); err != nil {
+			count = view.newCount()
+			if err := count.addTree(ctx, view, q.Path); err != nil {
 				return err
 			}
 		}

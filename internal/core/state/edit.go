@@ -170,7 +170,7 @@ func (ed *editor) write(c *format.Change, leaf *merkle.Node, e *format.Entry) fo
 	if c.Content.Scratch && !ed.mayBeScratch(c.Path, e) {
 		return format.Denied
 	}
-	if c.Content.Levels > 0 && ed.policy.IsPurged(c.Content.Root) {
+	if ed.policy.IsPurged(c.Content.Root) {
 		return format.Purged
 	}
 	kind := format.Dir

@@ -28,6 +28,9 @@ func (p *Policy) addPurged(blocks []format.Hash) error {
 	if p.Settings.Apply < format.ApplyTokens {
 		return errors.New("nothing can be purged under this version of apply")
 	}
+	if slices.Contains(blocks, format.Hash{}) {
+		return errors.New("empty contents cannot be purged")
+	}
 	all := slices.Concat(p.Purged, blocks) // the old list is shared
 	slices.SortFunc(all, compareHashes)
 	p.Purged = slices.Compact(all)

@@ -28,6 +28,8 @@ type Base struct {
 	Old *Reader
 	// Uploads may be nil.
 	Uploads Uploads
+	// IsPurged, unless nil, reports the blocks that servers would not take again.
+	IsPurged func(format.Hash) bool
 }
 
 // A BaseFunc is called at most once, and not for a file below MinReused.
@@ -119,6 +121,9 @@ func (s *leafEncrypter) encrypt(plain []byte) (Ref, []byte) {
 		candidates = append(candidates, s.Uploads.Find(digest))
 	}
 	for _, leaf := range candidates {
+		if s.IsPurged != nil && s.IsPurged(leaf.Root) {
+			continue
+		}
 		if block, same := leaf.reproduce(plain); same {
 			leaf.Digest = digest
 			return leaf, block

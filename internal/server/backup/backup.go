@@ -130,13 +130,14 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	for info := range store.All() {
 		store.Drop(info.Hash, c.began)
 	}
-	return s, j.compact(ctx, store)
+	return s, j.compact(ctx, store, c.isPurged)
 }
 
 // compact fails if it drops a damaged block, since all that it reads are blocks that the backup needs.
-func (j *Job) compact(ctx context.Context, store *pack.Store) error {
+func (j *Job) compact(ctx context.Context, store *pack.Store, isPurged func(format.Hash) bool) error {
 	before := store.Damaged()
-	err := store.Compact(ctx, func(context.Context, int) error { return ctx.Err() })
+	pace := func(context.Context, int) error { return ctx.Err() }
+	err := errors.Join(store.Compact(ctx, pace), store.Erase(ctx, isPurged, pace))
 	if dropped := store.Damaged() - before; dropped > 0 {
 		return errors.Join(err, fmt.Errorf("%d of the blocks in %s were damaged, so the backup lacks them: "+
 			"check that disk, and run the backup again to fetch them", dropped, j.Dir))
@@ -221,10 +222,11 @@ func (j *Job) fetchLedger(ctx context.Context, e *wire.Endpoint, nodes []format.
 
 // A copier fetches the blocks that the backup lacks, and claims the others.
 type copier struct {
-	job    *Job
-	store  *pack.Store
-	source *blockrpc.Client
-	began  time.Time
+	job      *Job
+	store    *pack.Store
+	source   *blockrpc.Client
+	began    time.Time
+	isPurged func(format.Hash) bool
 
 	blocks, bytes, missing atomic.Int64
 }
@@ -235,6 +237,7 @@ const (
 )
 
 func (c *copier) copyAll(ctx context.Context, l *ledger.Ledger) error {
+	c.isPurged = l.Tip().State.Policy.IsPurged
 	// The present files go first, for theirs are the blocks that must be there.
 	for _, present := range []bool{true, false} {
 		group, ctx := errgroup.WithContext(ctx)
@@ -271,6 +274,9 @@ func (c *copier) copyAll(ctx context.Context, l *ledger.Ledger) error {
 }
 
 func (c *copier) copy(ctx context.Context, h format.Hash, needed bool) error {
+	if c.isPurged(h) { // another version had all of a purged one as a block
+		return nil
+	}
 	if c.store.Claim(h, time.Now().Add(time.Second)) {
 		return nil
 	}

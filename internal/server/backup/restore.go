@@ -204,7 +204,7 @@ func countMissing(ctx context.Context, l *ledger.Ledger, source *pack.Store) (in
 	missing := map[format.Hash]bool{}
 	look := func(hs []format.Hash) error {
 		for _, h := range hs {
-			if !source.Claim(h, time.Time{}) {
+			if !source.Claim(h, time.Time{}) && !l.Tip().State.Policy.IsPurged(h) {
 				missing[h] = true
 			}
 		}

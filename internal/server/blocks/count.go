@@ -135,7 +135,7 @@ func (c *Counter) Count(ctx context.Context, hs []format.Hash) (health []Health,
 		}
 		blocks := make([]countedBlock, len(batch))
 		for i, h := range batch {
-			if _, listed := slices.BinarySearch(c.listed, wire.Shorten(h)); listed {
+			if _, listed := slices.BinarySearch(c.listed, wire.Shorten(h)); listed || c.store.IsPurged(h) {
 				blocks[i].health = Whole
 			} else {
 				blocks[i] = countedBlock{hash: h, unasked: c.members.placement.Rank(h)}

@@ -94,6 +94,7 @@ func (u *unsynced) size() int {
 }
 
 func (s *Store) writeUnsynced(blocks []pack.Block) error {
+	blocks = s.withoutPurged(blocks)
 	w := keptWrite{blocks, s.disk.Setbacks()}
 	err := s.disk.Write(blocks)
 	if err == nil && len(blocks) > 0 {

@@ -86,7 +86,7 @@ func (s *Store) fetch(ctx context.Context, h format.Hash, loan *bufpool.Buffers)
 	if here == nil {
 		return block, nil
 	}
-	if s.remote == nil {
+	if s.remote == nil || s.IsPurged(h) {
 		return nil, cmp.Or(s.ctx.Err(), here) // a closed disk must not pass for an empty one
 	}
 	block, err := s.fetchObject(ctx, h)
@@ -124,6 +124,9 @@ func (s *Store) putRemote(ctx context.Context, blocks []pack.Block) error {
 }
 
 func (s *Store) putObject(ctx context.Context, h format.Hash, block []byte, entry uint64) error {
+	if s.IsPurged(h) {
+		return nil
+	}
 	if err := s.recordFirst(ctx); err != nil {
 		return err
 	}

@@ -264,7 +264,7 @@ func (s *Store) hold(blocks []pack.Block) error {
 		// Readers ask the best owner, so the others' memory is better spent on blocks of their own.
 		blocks[i].Cold = len(b.Data) > pack.Small && slices.IndexFunc(v.ranked(b.Hash), s.isSelf) != 0
 	}
-	err := s.disk.Put(blocks)
+	err := s.disk.Put(s.withoutPurged(blocks))
 	stray := func(b pack.Block) bool { return !slices.ContainsFunc(blockrpc.Owners(v.ranked(b.Hash)), s.isSelf) }
 	if s.remote != nil || s.members.Load() != v || slices.ContainsFunc(blocks, stray) {
 		s.wantRepair()

@@ -88,6 +88,7 @@ type Store struct {
 	fetcher    *blockrpc.Client
 	pool       *blockrpc.Pool
 	members    atomic.Pointer[membership]
+	purged     atomic.Pointer[func(format.Hash) bool]
 	settled    atomic.Pointer[membership] // that of the last round of repair that left nothing to do
 	reserve    atomic.Pointer[uint64]     // what is left of it while the cluster is full, or nil
 	intake     *semaphore.Weighted        // bytes of clients' uploads in progress
@@ -199,6 +200,9 @@ func (s *Store) Peek(h format.Hash) ([]byte, bool) {
 
 // peek fails with ErrNotFound only if the disk works.
 func (s *Store) peek(h format.Hash, loan *bufpool.Buffers) ([]byte, error) {
+	if s.IsPurged(h) {
+		return nil, ErrNotFound
+	}
 	if block, ok := s.cache.GetIfPresent(h); ok {
 		return block, nil
 	}
@@ -249,6 +253,9 @@ func (s *Store) cacheInMemory(h format.Hash, block []byte) {
 // Get returns the block named h from wherever it is. While some node that
 // could have it is silent, Get keeps trying until ctx ends.
 func (s *Store) Get(ctx context.Context, h format.Hash) ([]byte, error) {
+	if s.IsPurged(h) {
+		return nil, ErrNotFound
+	}
 	block, err := s.fetch(ctx, h, nil)
 	if v := s.members.Load(); err == nil || len(v.nodes) > 0 && len(v.others) == 0 {
 		return block, err

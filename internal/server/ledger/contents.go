@@ -46,6 +46,7 @@ func (l *Ledger) visitFiles(checkpoints []uint64, scratchFrom uint64, pace func(
 // PresentContents visits every file in the last checkpoint. pace is called for
 // each record that it looks at.
 func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
+	visit = l.unlessPurged(visit)
 	return l.visitFiles([]uint64{l.Saved()}, 0, pace, visit)
 }
 
@@ -53,6 +54,7 @@ func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
 // run beside Prune. It fails with ErrWanted if the ledger cannot name them all.
 // Of the scratch files, it visits those of the states from the last checkpoint at or before scratchFrom on.
 func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFunc) error {
+	visit = l.unlessPurged(visit)
 	if err := l.checkNamesAllFiles(); err != nil {
 		return err
 	}
@@ -96,6 +98,7 @@ func (l *Ledger) checkNamesAllFiles() error {
 // run beside Prune. If a part of that history is wanted, it visits the rest, and then fails with ErrWanted.
 // Scratch files count only from the last checkpoint on.
 func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
+	visit = l.unlessPurged(visit)
 	saved := l.Saved()
 	if l.Tip().State.Policy.HadScratch() {
 		if err := l.visitFiles([]uint64{saved}, 0, pace, visit); err != nil {

@@ -213,6 +213,7 @@ func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
 	before := *n.members.Swap(&nodes)
 	n.shutOutRemoved(before)
 	n.blocks.SetMembers(nodes)
+	n.blocks.SetPurged(policy.IsPurged)
 	n.mesh.SetMembers(nodes)
 	if caughtUp {
 		n.toldPolicy.Store(true)

@@ -94,6 +94,7 @@ func (n *Node) openReplica() (*replica, error) {
 	r.membersChanged()
 	r.running.Go(r.checkpointLoop)
 	r.running.Go(r.watchLeader)
+	r.running.Go(r.eraseLoop)
 	return r, nil
 }
 

@@ -69,6 +69,7 @@ type byteStream interface {
 type writeAheadLog interface {
 	Append(body []byte, mark uint64, sync bool) error
 	Dirty() bool
+	EndSegment() error
 	CanDrop(mark uint64) bool
 	Drop(mark uint64) func() error
 	Damaged() bool

@@ -79,6 +79,8 @@ func (w simWAL) SetDamaged(damaged bool) error {
 	return nil
 }
 
+func (w simWAL) EndSegment() error { panic("the simulator does not call Forget") }
+
 func (w simWAL) CanDrop(mark uint64) bool {
 	needed := func(r simRecord) bool { return r.mark > mark }
 	return len(w.disk.records) > simSegment && !slices.ContainsFunc(w.disk.records[:simSegment], needed)

@@ -171,7 +171,7 @@ func makeSpare(path string) error {
 }
 
 func (l *Log) nextSegment() error {
-	if err := l.closeSegment(); err != nil {
+	if err := l.EndSegment(); err != nil {
 		return err
 	}
 	next := segment{salt: rand.Uint32()}
@@ -195,7 +195,8 @@ func (l *Log) nextSegment() error {
 	return nil
 }
 
-func (l *Log) closeSegment() error {
+// EndSegment has the next record begin a new file.
+func (l *Log) EndSegment() error {
 	if l.file == nil {
 		return nil
 	}
@@ -242,7 +243,7 @@ func (l *Log) Close() error {
 		<-l.spare
 		os.Remove(filepath.Join(l.dir, spareName))
 	}
-	return l.closeSegment()
+	return l.EndSegment()
 }
 
 func syncPath(path string) error {

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A Purge is a plan to erase the contents of a file from all history.
+type Purge struct {
+	// Versions would be erased. They are in order, oldest first.
+	Versions []PurgedVersion `json:"versions"`
+	// Kept has the paths of the present files that hold one of the file's versions: itself, and
+	// copies that share its blocks. Those versions are left out, so that no present file is harmed.
+	Kept []string `json:"kept"`
+
+	path string
+}
+
+// A PurgedVersion is one version of a file's contents.
+type PurgedVersion struct {
+	Epoch uint64    `json:"epoch"` // of a state that has it
+	Time  time.Time `json:"time"`
+	User  string    `json:"user"`
+	Size  int64     `json:"size"`
+
+	root format.Hash
+}
+
+// PlanPurge finds the contents that any file has had at a path, and that the same files have had
+// under other names, in the history and in snapshots. It changes nothing. It reads every epoch in which
+// the path was empty, and lists the whole tree. It fails with ErrNotExist if it finds none.
+func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
+	s := newVersionSearch(c)
+	if err := s.run(ctx, path); err != nil {
+		return nil, fail("purge", path, err)
+	}
+	plan := &Purge{Versions: []PurgedVersion{}, Kept: []string{}, path: path}
+	policy := c.device.KnownPolicy()
+	for _, tags := range s.holders {
+		name, err := c.spell(ctx, policy, tags)
+		if err != nil {
+			return nil, fail("purge", path, err)
+		}
+		plan.Kept = append(plan.Kept, name)
+	}
+	for root, info := range s.versions {
+		if !s.inUse[root] && !policy.IsPurged(root) {
+			plan.Versions = append(plan.Versions, PurgedVersion{info.Epoch, info.ChangeTime, info.Writer, info.Size, root})
+		}
+	}
+	slices.Sort(plan.Kept)
+	plan.Kept = slices.Compact(plan.Kept)
+	slices.SortFunc(plan.Versions, func(a, b PurgedVersion) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	return plan, nil
+}
+
+// Purge has the servers erase the versions of a plan, which cannot be undone. Reading or restoring
+// one then fails with [ErrPurged]. Names, sizes and writers stay in the history. For administrators.
+func (c *Client) Purge(ctx context.Context, plan *Purge) error {
+	return c.editAsAdmin(ctx, "purge", plan.path, func(d *draft) error {
+		if d.Charter == nil {
+			return errNoRootKeys
+		}
+		for _, v := range plan.Versions {
+			if !d.IsPurged(v.root) {
+				d.newlyPurged = append(d.newlyPurged, v.root)
+			}
+		}
+		return nil
+	})
+}
+
+// isPurged goes by the policy that the device last saw.
+func (c *Client) isPurged(block format.Hash) bool {
+	policy := c.device.KnownPolicy()
+	return policy != nil && policy.IsPurged(block)
+}

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device"
+)
+
+const (
+	// parallelWalks is how many reads a walk has under way. A node answers one
+	// user no more calls about the past than that.
+	parallelWalks = 4
+	// pagesPerWalk is how many directories one of those reads lists.
+	pagesPerWalk = 32
+)
+
+// A tagWalk lists a tree by its tags, and needs no keys. So it sees just what
+// apply does, private directories and entries with false names included.
+type tagWalk struct {
+	view *View
+	// visit is called for one entry at a time, a directory before its children. It
+	// reports whether to list those, and must copy what it keeps of the child.
+	visit func(dir format.Path, child *state.Child) bool
+
+	mu   sync.Mutex
+	next []format.Query // pages that are still to be read
+}
+
+// walkTags visits all that is inside a directory.
+func (v *View) walkTags(ctx context.Context, top format.Path, visit func(format.Path, *state.Child) bool) error {
+	t := &tagWalk{view: v, visit: visit}
+	t.want(top, nil)
+	for len(t.next) > 0 {
+		round := t.next
+		t.next = nil
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(parallelWalks)
+		for pages := range slices.Chunk(round, min(pagesPerWalk, len(round)/parallelWalks+1)) {
+			group.Go(func() error { return t.read(ctx, pages) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *tagWalk) want(dir format.Path, after *format.Tag) {
+	t.next = append(t.next, format.Query{Kind: format.List, Path: dir, After: after, Limit: format.MaxPage})
+}
+
+func (t *tagWalk) read(ctx context.Context, pages []format.Query) error {
+	reading, err := t.view.client.device.Read(ctx, device.ReadRequest{At: t.view.epoch, Queries: pages})
+	if half := len(pages) / 2; half > 0 && errors.Is(err, ErrTooLarge) {
+		if err := t.read(ctx, pages[:half]); err != nil {
+			return err
+		}
+		return t.read(ctx, pages[half:])
+	}
+	if err != nil {
+		return err
+	}
+	for i := range pages {
+		if err := t.view.admit(reading, pages[i].Path); err != nil {
+			return err
+		}
+		if err := refusals[reading.Found[i].Status]; err != nil {
+			return err
+		}
+		t.visitPage(pages[i].Path, &reading.Found[i])
+	}
+	return nil
+}
+
+func (t *tagWalk) visitPage(dir format.Path, page *state.Answer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var child state.Child
+	for _, listed := range page.Children {
+		child.Tag = listed.Tag.Name()
+		child.Tree = listed.Tree
+		listed.Decode(&child.Entry)
+		hasChildren := child.Entry.Kind == format.Dir && child.Tree != format.Hash{}
+		if t.visit(dir, &child) && hasChildren {
+			t.want(append(slices.Clip(dir), child.Tag), nil)
+		}
+	}
+	if page.More {
+		t.want(dir, new(page.Children[len(page.Children)-1].Tag))
+	}
+}
