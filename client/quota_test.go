@@ -123,3 +123,17 @@ func TestQuotasCountProtectedAndPrivateDirectories(t *testing.T) {
 		t.Errorf("got %+v, %v", quotas, err)
 	}
 }
+
+func TestAFileCannotClaimToBeSmallerThanItsBlocks(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/q", none))
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 1 << 30}, "/q", "bob"))
+	for _, size := range []int64{2000, 100 << 10, 3 << 20} {
+		for name, writer := range map[string]user{"/q/f": alice, "/f": bob} {
+			content, err := writer.Upload(writer.ctx, name, noise(1, size))
+			writer.ok(err)
+			writer.is(writer.try(client.Write(name, content.Claiming(size*9/10), none)), client.ErrNotSaved)
+			writer.apply(client.Write(name, content, none))
+		}
+	}
+}

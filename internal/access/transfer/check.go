@@ -14,6 +14,7 @@ import (
 // A Tally counts the files that Check read.
 type Tally struct {
 	Files, Bad int
+	Purged     int   // and so neither good nor bad
 	Bytes      int64 // of the good ones
 }
 
@@ -76,6 +77,10 @@ func (k *checker) checkFile(name string, info client.Info) error {
 	defer k.mu.Unlock()
 	if err == nil {
 		k.tally.Files, k.tally.Bytes = k.tally.Files+1, k.tally.Bytes+info.Size
+		return nil
+	}
+	if errors.Is(err, client.ErrPurged) {
+		k.tally.Purged++
 		return nil
 	}
 	k.tally.Bad, k.tampered = k.tally.Bad+1, k.tampered || errors.Is(err, client.ErrTampering)

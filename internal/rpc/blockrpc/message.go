@@ -13,7 +13,7 @@ import (
 // Service is the block service.
 const Service wire.Service = "forkguard-blocks/3"
 
-// The calls. Only nodes make StoreLocal, HaveLocal, HaveRemote, Rescue, Ping, Uploads, Freed, Refill and Store.
+// The calls. Only nodes make StoreLocal, HaveLocal, HaveRemote, Rescue, Sizes, Ping, Uploads, Freed, Refill and Store.
 const (
 	KindPut           wire.Kind = iota + 2 // Blocks: have the cluster store them durably
 	KindMissing                            // Names -> Presence: which does the cluster hold durably?
@@ -30,6 +30,7 @@ const (
 	KindStore                              // nothing -> format.Hash: which bucket and prefix does this node use?
 	KindHaveRemote                         // Names -> Presence: which are in this node's object store? It is no use of them.
 	KindRescue                             // Names: put on this node's disk those that are in its caches
+	KindSizes                              // Names -> Sizes: how large are those on this node's disk? It is no use of them.
 )
 
 const (
@@ -118,6 +119,11 @@ func (h *Presence) Code(c *codec.Coder) {
 	h.Members.Code(c)
 	codec.Each(c, &h.Held, MaxBatch, (*codec.Coder).Bool)
 }
+
+// Sizes answers Names, in order, with 0 for a block that the node lacks.
+type Sizes []uint32
+
+func (s *Sizes) Code(c *codec.Coder) { codec.Each(c, (*[]uint32)(s), MaxBatch, codec.Uint) }
 
 // An Upload is what a node knows of a block that came through the log.
 type Upload struct {

@@ -49,7 +49,7 @@ var (
 // when a block was used.
 var nodesOnly = []wire.Kind{
 	blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore,
-	blockrpc.KindHaveRemote, blockrpc.KindRescue,
+	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes,
 }
 
 func (s *Store) fromNode(conn *wire.Conn) bool {
@@ -152,7 +152,7 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 			return nil, s.hold(blocks)
 		}
 		return nil, s.upload(blocks, int64(len(request)), loan)
-	case blockrpc.KindMissing, blockrpc.KindCheck, blockrpc.KindHaveLocal, blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindUploads, blockrpc.KindFreed:
+	case blockrpc.KindMissing, blockrpc.KindCheck, blockrpc.KindHaveLocal, blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindSizes:
 		var names blockrpc.Names
 		if err := codec.Decode(request, &names); err != nil {
 			return nil, err
@@ -169,6 +169,8 @@ func (s *Store) answerAbout(kind wire.Kind, names blockrpc.Names) (codec.Value, 
 	case blockrpc.KindRescue:
 		s.rescue(names)
 		return nil, nil
+	case blockrpc.KindSizes:
+		return s.sizesHere(names), nil
 	case blockrpc.KindUploads:
 		return s.uploads(names), nil
 	case blockrpc.KindFreed:

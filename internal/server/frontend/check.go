@@ -128,6 +128,9 @@ func (s *session) runCheck(ctx context.Context, c *blockCheck, v *save, carried 
 	if c.err == nil && len(missing) == 0 {
 		missing, c.err = s.missingBelow(ctx, v.entry.Structure.Update.Changes, maxUpdateBlocks, c.step)
 	}
+	if c.err == nil && len(missing) == 0 {
+		c.err = s.checkSizes(ctx, v, c.step)
+	}
 	c.missing = len(missing)
 	if ctx.Err() != nil {
 		c.err = context.Cause(ctx)

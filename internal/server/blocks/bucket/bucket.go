@@ -207,6 +207,16 @@ func (b *Bucket) Has(ctx context.Context, h format.Hash) (bool, error) {
 	return err == nil, unlessGone(err)
 }
 
+// Size returns that of the object that Get would read.
+func (b *Bucket) Size(ctx context.Context, h format.Hash) (size uint32, err error) {
+	err = b.find(ctx, h, func(key string) error {
+		info, err := b.stat(ctx, key)
+		size = uint32(min(info.Size, format.MaxBlock))
+		return err
+	})
+	return size, err
+}
+
 // find tries each key that a block may be under, for as long as it is missing there.
 func (b *Bucket) find(ctx context.Context, h format.Hash, try func(key string) error) error {
 	home := b.key("blocks", h.String())

@@ -298,6 +298,18 @@ func (s *Store) GetIn(h format.Hash, loan *bufpool.Buffers) ([]byte, error) {
 	}
 }
 
+// Size returns that of a block, by its record's header, or 0 if it cannot tell.
+func (s *Store) Size(h format.Hash) uint32 {
+	at := s.index.get(h).at
+	f := s.file(at.pack)
+	if f == nil {
+		return 0
+	}
+	var header [headerSize]byte
+	n, _ := f.readAt(header[:], int64(at.offset))
+	return uint32(blockSize(header[:n], at.offset))
+}
+
 // Damaged counts the bad copies found since Open, whether by a read, by a write
 // that replaced one, or by Compact.
 func (s *Store) Damaged() int64 { return s.damaged.Load() }
