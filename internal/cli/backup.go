@@ -111,6 +111,9 @@ keys to.`,
 				r, err := transfer.Check(ctx, c, v, top, p, func(name string, err error) {
 					printf("bad: %s: %s\n", printable(name), escapeControls(cause(err).Error()))
 				})
+				if r.Purged > 0 {
+					printf("purged by an administrator: %s\n", count(r.Purged, "file"))
+				}
 				printf("epoch %d: %s and %s are good, %d bad\n", v.Epoch(), count(r.Files, "file"), count(int(r.Bytes), "byte"), r.Bad)
 				return cmp.Or(err, unwritten)
 			})

@@ -235,3 +235,27 @@ func TestASaveThatNoQuotaCountsCostsNoMore(t *testing.T) {
 		t.Errorf("beside a colleague's quota: witness %d, against %d", size, witness)
 	}
 }
+
+func BenchmarkASaveUnderQuotas(b *testing.B) {
+	both := []format.Quota{dirQuota("q", amount{Bytes: 1 << 30}), userQuota(1, amount{Bytes: 1 << 30})}
+	for count := range len(both) + 1 {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			w := newQuotaWorld(b)
+			w.expect(format.OK, w.update(1, mkdir("q"), mkdir("q/d")))
+			w.addQuotas(both[:count]...)
+			w.expect(format.OK, w.update(1, fx.Write("q/d/f", 1)))
+			o := w.update(1, fx.Write("q/d/f", 100))
+			o.Counter = 3
+			o.Prev = w.Device(new(merkle.Walk), 1).Last
+			var walk merkle.Walk
+			for b.Loop() {
+				walk = merkle.Walk{}
+				walk.Record()
+				e := w.Begin(&walk, &w.header, noHistory)
+				fx.Must(e.Apply(&o.Structure, format.Hash{}, false))
+				e.End(state.Ending{})
+			}
+			b.ReportMetric(float64(len(walk.Witness(w.Files))+len(walk.Witness(w.Registry))), "witness-bytes")
+		})
+	}
+}

@@ -13,7 +13,7 @@ import (
 
 // An owner gets this long to tell sizes, before the next is asked.
 const (
-	sizesPatience        = 200 * time.Millisecond
+	sizesPatience        = time.Second
 	sizePatiencePerBlock = time.Millisecond
 )
 
