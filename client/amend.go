@@ -185,6 +185,9 @@ func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft
 }
 
 func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.Status, error) {
+	if c.keys.token != nil {
+		return 0, device.ErrOutsideToken
+	}
 	if _, err := c.freshPolicy(ctx); err != nil {
 		return 0, err
 	}
@@ -194,6 +197,7 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 	}
 	revokes := false
 	interim := false
+	hasKeys := false
 	var later []format.Grant
 	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) {
 		draft, rest, err := c.prepare(ctx, p, me, func(d *draft) error {
@@ -203,6 +207,7 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 		})
 		later = rest
 		revokes = err == nil && takesAccess(draft.Edits, p)
+		hasKeys = err == nil && len(draft.Edits.Keys) > 0
 		return draft, err
 	})
 	if err != nil {
@@ -221,6 +226,10 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 		if err := c.device.OutlastKeys(ctx); err != nil {
 			return 0, fmt.Errorf("%w; %w", err, ErrMayApply)
 		}
+	}
+	isMade := err == nil && saved.Result.Status == format.OK && !interim
+	if isMade && (hasKeys || revokes) {
+		c.rekeyTokens(ctx)
 	}
 	return saved.Result.Status, err
 }

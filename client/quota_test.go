@@ -137,3 +137,24 @@ func TestAFileCannotClaimToBeSmallerThanItsBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobsFilesCountAgainstItsTokensMaker(t *testing.T) {
+	_, alice, bob, token := startForJobs(t, 1)
+	job := bob.job(token)
+	job.apply(job.file("/build/out/early", "123"))
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 10}, "bob"))
+	job.apply(client.Mkdir("/build/out/d", none), job.file("/build/out/d/f", "1234"))
+	job.is(job.try(job.file("/build/out/more", "1234")), client.ErrOverQuota)
+	alice.uses("bob", client.Usage{Bytes: 7, Files: 3})
+	if writer := alice.stat("/build/out/early").Writer; writer != "bob" {
+		t.Errorf("the writer is %q", writer)
+	}
+	quotas, err := job.QuotasAt(job.ctx, "/build/out")
+	job.ok(err)
+	tree, err := job.Usage(job.ctx, "/build/out")
+	if err != nil || len(quotas) != 1 || *quotas[0].Used != tree.ByUser["bob"] {
+		t.Errorf("the job sees %+v and %+v, %v", quotas, tree, err)
+	}
+	alice.apply(alice.file("/build/out/early", "1"), client.RemoveAll("/build/out/d"))
+	alice.uses("bob", client.Usage{Bytes: 1, Files: 1})
+}

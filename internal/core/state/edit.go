@@ -13,6 +13,7 @@ import (
 type editor struct {
 	walk         *merkle.Walk
 	policy       *Policy
+	token        *format.TokenGrant // if the update is a job's
 	root         *merkle.Node
 	time         int64
 	stamp        format.Stamp // of the change under way
@@ -27,8 +28,8 @@ type editor struct {
 	protected *format.Rule // the protected directory that it wrote in, if any
 }
 
-func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp) (*editor, format.Result) {
-	ed := &editor{walk: w, policy: s.Policy, root: s.Files, time: u.Time}
+func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp, token *format.TokenGrant) (*editor, format.Result) {
+	ed := &editor{walk: w, policy: s.Policy, token: token, root: s.Files, time: u.Time}
 	ed.singleChange = len(u.Changes) == 1
 	ed.records.Registry = s.Registry
 	ed.limit = w.Cost() + MaxCost - changesSize(u.Changes)
@@ -111,6 +112,9 @@ func (ed *editor) find(path format.Path) (*merkle.Node, format.Status) {
 }
 
 func (ed *editor) change(c *format.Change) format.Status {
+	if ed.token != nil && !ed.token.Admits(c) {
+		return format.Denied
+	}
 	leaf, status := ed.find(c.Path)
 	if status != format.OK {
 		return status
@@ -153,7 +157,11 @@ func (ed *editor) change(c *format.Change) format.Status {
 func (ed *editor) permit(path format.Path) format.Status {
 	parent, _ := split(path)
 	rule := ed.policy.Rule(parent)
-	if !ed.policy.MayWrite(ed.stamp.Device(), rule) {
+	writer := ed.stamp.Device()
+	if ed.token != nil {
+		writer = ed.token.Maker
+	}
+	if !ed.policy.MayWrite(writer, rule) || !tokenWrites(ed.token, path, rule) {
 		return format.Denied
 	}
 	if rule.Chain == 0 {
@@ -191,7 +199,7 @@ func (ed *editor) write(c *format.Change, leaf *merkle.Node, e *format.Entry) fo
 		if status := ed.release(c.Path, leaf, e); status != format.OK {
 			return status
 		}
-		*e = format.Entry{Kind: kind, ID: ed.stamp, Name: c.Name, Attr: c.Attr}
+		*e = format.Entry{Kind: kind, ID: ed.stamp, IDMaker: ed.maker(), Name: c.Name, Attr: c.Attr}
 	}
 	if c.Action <= format.WriteSymlink {
 		e.Content = c.Content
@@ -316,9 +324,22 @@ func (ed *editor) unlink(path format.Path, leaf *merkle.Node) {
 	ed.place(path, p)
 }
 
+// maker returns the device that made the update's token, or 0.
+func (ed *editor) maker() format.DeviceID {
+	if ed.token == nil {
+		return 0
+	}
+	return ed.token.Maker
+}
+
+func (ed *editor) setVersion(e *format.Entry) {
+	e.Version = ed.stamp
+	e.VersionMaker = ed.maker()
+}
+
 // put stamps an entry and stores it, with the children of old if there is one.
 func (ed *editor) put(path format.Path, e *format.Entry, old *merkle.Node, newName bool) {
-	e.Version = ed.stamp
+	ed.setVersion(e)
 	_, tag := split(path)
 	leaf := merkle.Leaf(tag.File(), codec.Encode(e))
 	if e.Kind == format.Dir {

@@ -57,7 +57,7 @@ func (ed *editor) hardLink(c *format.Change, leaf *merkle.Node, e *format.Entry)
 	}
 	added := name{location: ed.locate(c.To), path: c.To, entry: *e, isNew: true}
 	added.entry.Name = c.Name
-	added.entry.Version = ed.stamp
+	ed.setVersion(&added.entry)
 	return ed.setNames(e.ID, append(names, added))
 }
 
@@ -142,7 +142,7 @@ func (ed *editor) writeEveryName(path format.Path, e *format.Entry) format.Statu
 		own := n.entry.Name
 		n.entry = *e
 		n.entry.Name = own
-		n.entry.Version = ed.stamp
+		ed.setVersion(&n.entry)
 		status = cmp.Or(ed.permit(n.path), ed.storeCopy(n))
 	}
 	return status
@@ -353,7 +353,7 @@ func (s *State) LinkedNames(w *merkle.Walk, by *format.Structure) []format.Path 
 	for i := 0; i < len(by.Update.Changes) && w.Cost() <= limit; i++ {
 		c := &by.Update.Changes[i]
 		if MayReachOtherNames(c) && (s.isLinked(w, c.Path) || s.isLinked(w, c.To)) {
-			ed, _ := s.edit(w, &by.Update, format.NewStamp(by.Device, by.Counter, 0))
+			ed, _ := s.edit(w, &by.Update, format.NewStamp(by.Device, by.Counter, 0), tokenOf(by))
 			return ed.linked
 		}
 	}

@@ -38,8 +38,9 @@ type Policy struct {
 	// Versions has one element for each amendment, the first included.
 	Versions []Version
 
-	ruled  *ruledDir
-	quotas quotaIndex
+	ruled    *ruledDir
+	vouching int // how many users may vouch
+	quotas   quotaIndex
 }
 
 // A ruledDir is a directory with a rule in it or below it.
@@ -93,6 +94,9 @@ func (p *Policy) Administers(id format.DeviceID) bool {
 
 // DeviceName returns "user/device", for people to read.
 func (p *Policy) DeviceName(id format.DeviceID) string {
+	if id.IsJob() {
+		return "a job"
+	}
 	if int(id) >= len(p.Devices) {
 		return fmt.Sprintf("device %d", id)
 	}
@@ -194,6 +198,12 @@ func (p *Policy) LinkClaim(l *format.ChainLink) format.Claim {
 }
 
 func (p *Policy) index() error {
+	p.vouching = 0
+	for user := range p.Users {
+		if p.MayVouch(format.UserID(user)) {
+			p.vouching++
+		}
+	}
 	p.ruled = &ruledDir{}
 	for i := range p.Rules {
 		r, d := &p.Rules[i], p.ruled
