@@ -158,3 +158,19 @@ func TestAJobsFilesCountAgainstItsTokensMaker(t *testing.T) {
 	alice.apply(alice.file("/build/out/early", "1"), client.RemoveAll("/build/out/d"))
 	alice.uses("bob", client.Usage{Bytes: 1, Files: 1})
 }
+
+func TestUsageCountsMoreDirectoriesAndEntriesThanOneReadHolds(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	var changes []client.Change
+	for i := range 200 {
+		changes = append(changes, client.Mkdir(fmt.Sprint("/", i), none), alice.file(fmt.Sprint("/", i, "/f"), "x"))
+	}
+	for i := range 4100 {
+		changes = append(changes, client.Write(fmt.Sprint("/0/", i), nil, none))
+	}
+	alice.ok(alice.ApplyInParts(alice.ctx, changes...))
+	tree, err := alice.Usage(alice.ctx, "/")
+	if tree.Usage != (client.Usage{Bytes: 200, Files: 4500}) || tree.ByDir["0"].Files != 4101 {
+		t.Fatalf("got %+v, and %+v in the largest, %v", tree.Usage, tree.ByDir["0"], err)
+	}
+}

@@ -15,7 +15,6 @@ func BenchmarkSpace(b *testing.B) {
 	c, ctx := inproc.Start(b, 3).Client("alice"), b.Context()
 	step := func(name string, do func() error) {
 		began := time.Now()
-		println("DEBUG", name, began.String())
 		if err := do(); err != nil {
 			b.Fatal(name, ": ", err)
 		}

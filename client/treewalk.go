@@ -17,8 +17,8 @@ const (
 	// parallelWalks is how many reads a walk has under way. A node answers one
 	// user no more calls about the past than that.
 	parallelWalks = 4
-	// pagesPerWalk is how many directories one of those reads lists.
-	pagesPerWalk = 32
+	// pagesPerWalk is how many directories one of those reads lists. Nodes refuse more full pages.
+	pagesPerWalk = 15
 )
 
 // A tagWalk lists a tree by its tags, and needs no keys. So it sees just what
