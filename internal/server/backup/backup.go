@@ -103,6 +103,7 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	if err != nil {
 		return s, err
 	}
+	c.isPurged = l.Tip().State.Policy.IsPurged
 	members := l.Tip().State.Policy.Nodes
 	c.source = blockrpc.NewClient(endpoint, func() []format.Node { return members })
 	defer c.source.Close()
@@ -246,7 +247,6 @@ const (
 )
 
 func (c *copier) copyAll(ctx context.Context, l *ledger.Ledger) error {
-	c.isPurged = l.Tip().State.Policy.IsPurged
 	// The present files go first, for theirs are the blocks that must be there.
 	for _, present := range []bool{true, false} {
 		group, ctx := errgroup.WithContext(ctx)
