@@ -116,6 +116,9 @@ keys to.`,
 					bad = append(bad, badFileRow{pathInJSON(name), cause(err).Error()})
 					printf("bad: %s: %s\n", printable(name), escapeControls(cause(err).Error()))
 				})
+				if r.Purged > 0 {
+					printf("purged by an administrator: %s\n", count(r.Purged, "file"))
+				}
 				printf("epoch %d: %s and %s are good, %d bad\n", v.Epoch(), count(r.Files, "file"), count(int(r.Bytes), "byte"), r.Bad)
 				if asJSON {
 					unwritten = printFields(a.stdout, true, []field{{"epoch", v.Epoch()}, {"good_files", r.Files}, {"good_bytes", r.Bytes}, {"bad", bad}})

@@ -6,6 +6,7 @@ import "forkguard.dev/forkguard/internal/core/codec"
 const (
 	MaxQueries = 256
 	MaxPage    = 4096
+	MaxUsages  = 1024
 )
 
 // QueryKind is what a query wants to know.
@@ -19,6 +20,7 @@ const (
 	Locks                       // the locks of one kind on the entry whose ID is Stamp
 	Tokens                      // those of User, but for the first Since
 	TokenKeys                   // those that User's Token has been given since it was made
+	Usages                      // the counters of Quotas
 	queryKinds
 )
 
@@ -26,14 +28,15 @@ const (
 type Query struct {
 	Kind   QueryKind
 	Path   Path
-	After  *Tag     // List: start after this tag
-	Limit  uint16   // List and Links: at most this many, up to MaxPage
-	Since  uint32   // Links: the length of chain that the asker knows
-	Update Update   // Rehearse
-	Stamp  Stamp    // Rehearse: that of the update's first change
-	Lock   HoldKind // Locks
-	User   UserID   // Tokens and TokenKeys
-	Token  TokenID  // TokenKeys
+	After  *Tag      // List: start after this tag
+	Limit  uint16    // List and Links: at most this many, up to MaxPage
+	Since  uint32    // Links: the length of chain that the asker knows
+	Update Update    // Rehearse
+	Stamp  Stamp     // Rehearse: that of the update's first change
+	Lock   HoldKind  // Locks
+	User   UserID    // Tokens and TokenKeys
+	Token  TokenID   // TokenKeys
+	Quotas []QuotaID // Usages
 }
 
 func (q *Query) Code(c *codec.Coder) {
@@ -56,6 +59,8 @@ func (q *Query) Code(c *codec.Coder) {
 	case TokenKeys:
 		codec.Uint(c, &q.User)
 		q.Token.Code(c)
+	case Usages:
+		codec.Each(c, &q.Quotas, MaxUsages, codec.Uint)
 	case DryRun:
 		q.Update.Code(c)
 		codec.Uint(c, &q.Stamp)

@@ -30,6 +30,8 @@ type Policy struct {
 
 	Snapshots []format.Snapshot
 	Listeners format.Listeners // in no order; none is revoked
+	Quotas    []format.Quota
+	Purged    []format.Hash // sorted
 
 	Charter *format.Charter // nil before version 4 of apply
 
@@ -38,6 +40,7 @@ type Policy struct {
 
 	ruled    *ruledDir
 	vouching int // how many users may vouch
+	quotas   quotaIndex
 }
 
 // A ruledDir is a directory with a rule in it or below it.
@@ -67,6 +70,8 @@ func (p *Policy) Code(c *codec.Coder) {
 	}
 	if p.Settings.Apply >= format.ApplyTokens {
 		p.Listeners.Code(c)
+		codec.List(c, &p.Quotas, format.MaxQuotas)
+		codec.List(c, &p.Purged, format.MaxPurged)
 	}
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")
@@ -158,9 +163,10 @@ func (p *Policy) Pinned(path format.Path) (onward iter.Seq[format.Tag], ok bool)
 	return maps.Keys(d.below), true
 }
 
-func (p *Policy) pinned(path format.Path) bool {
-	_, ok := p.Pinned(path)
-	return ok
+// Immovable reports whether there is a rule or a quota at or below path.
+func (p *Policy) Immovable(path format.Path) bool {
+	_, hasRule := p.Pinned(path)
+	return hasRule || p.quotas.dirs.find(path) != nil
 }
 
 // ZoneKey returns a zone's newest key.
@@ -221,5 +227,5 @@ func (p *Policy) index() error {
 	if root := p.ruled.rule; root == nil || root.ID != 0 || root.Readers == nil || root.Chain != 0 {
 		return errors.New("rule 0 must be the root's, with readers and not protected")
 	}
-	return nil
+	return p.indexQuotas()
 }

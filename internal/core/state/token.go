@@ -228,6 +228,8 @@ func (p *Policy) TokenAdmits(t *format.TokenGrant, q *format.Query) bool {
 		// A removed rule counts, since the job may not have heard of that yet.
 		isProtected := func(r format.Rule) bool { return r.Chain > 0 && slices.Equal(r.Path, q.Path) }
 		return t.Reaches(q.Path) || slices.ContainsFunc(p.Rules, isProtected)
+	case format.Usages:
+		return t.Reaches(q.Path)
 	case format.TokenKeys:
 		return len(q.Path) == 0 && q.Token == t.ID()
 	case format.List, format.Locks:
