@@ -4,9 +4,10 @@
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 echo hello | as bob put - /f || exit 2
-name=$("$FG" node init $T/new --addr 127.$((RANDOM % 200 + 20)).$((RANDOM % 250)).250:7400 2>/dev/null) && as alice node add $name 2>$T/added >/dev/null || exit 2
+addr=127.$((RANDOM % 200 + 20)).$((RANDOM % 250)).250:7400
+name=$("$FG" node init $T/new --addr $addr 2>/dev/null) && as alice node add $name 2>$T/added >/dev/null || exit 2
 grep '^join' $T/added | cat - $T/new/node.toml >$T/toml; mv $T/toml $T/new/node.toml; cp $C/genesis $T/new/
-"$FG" node run $T/new 2>$T/new.log & PIDS=$!; disown
+"$FG" node run $T/new --listen $addr 2>$T/new.log & PIDS=$!; disown
 as alice node remove --timeout 80s 0 || exit 2; sleep 2; "$FG" dev down $C
 [ "$(as alice cat /f)" = hello ] || exit 2
 invitation=$(as alice invite)
