@@ -190,6 +190,34 @@ type Entry struct {
 	// Subdirs is how many directories a directory holds. Linked is how many of its
 	// entries have several names, or are directories whose Linked is not 0.
 	Subdirs, Linked uint32
+	// If ID or Version is a job's stamp, these are the devices that made its token. Otherwise they are 0.
+	IDMaker, VersionMaker DeviceID
+}
+
+// Creator returns the device that made the entry, or whose token did.
+func (e *Entry) Creator() DeviceID { return principal(e.ID, e.IDMaker) }
+
+// Writer returns the device that last changed the entry, or whose token did.
+func (e *Entry) Writer() DeviceID { return principal(e.Version, e.VersionMaker) }
+
+func principal(s Stamp, maker DeviceID) DeviceID {
+	if s.Device().IsJob() {
+		return maker
+	}
+	return s.Device()
+}
+
+// makersFollow is set in an encoded kind unless IDMaker and VersionMaker are both 0.
+const makersFollow Kind = 8
+
+func (e *Entry) hasMakers() bool { return e.IDMaker != 0 || e.VersionMaker != 0 }
+
+func (e *Entry) codeMakers(c *codec.Coder) {
+	codec.Uint(c, &e.IDMaker)
+	codec.Uint(c, &e.VersionMaker)
+	if !e.hasMakers() {
+		c.Fail("makers that need no room")
+	}
 }
 
 // namesFollow is set in an encoded kind if Names is not 0, so that other entries need no room for it.
@@ -200,10 +228,15 @@ func (e *Entry) Code(c *codec.Coder) {
 	if e.Names > 0 {
 		kind |= namesFollow
 	}
+	if e.hasMakers() {
+		kind |= makersFollow
+	}
 	codec.Uint(c, &kind)
 	if c.Reading() {
-		e.Kind = kind &^ namesFollow
+		e.Kind = kind &^ (namesFollow | makersFollow)
 		e.Names = 0
+		e.IDMaker = 0
+		e.VersionMaker = 0
 	}
 	codec.Uint(c, &e.ID)
 	codec.Uint(c, &e.Version)
@@ -222,5 +255,8 @@ func (e *Entry) Code(c *codec.Coder) {
 		if c.Reading() && (e.Names < 2 || e.Kind == Dir) {
 			c.Fail("a count of names that no entry has")
 		}
+	}
+	if kind&makersFollow != 0 {
+		e.codeMakers(c)
 	}
 }

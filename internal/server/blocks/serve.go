@@ -49,7 +49,7 @@ var (
 // when a block was used.
 var nodesOnly = []wire.Kind{
 	blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore,
-	blockrpc.KindHaveRemote, blockrpc.KindRescue,
+	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes,
 }
 
 func (s *Store) fromNode(conn *wire.Conn) bool {
@@ -164,7 +164,7 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 			return nil, s.hold(blocks)
 		}
 		return nil, s.upload(blocks, int64(len(request)), loan)
-	case blockrpc.KindMissing, blockrpc.KindCheck, blockrpc.KindHaveLocal, blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindUploads, blockrpc.KindFreed:
+	case blockrpc.KindMissing, blockrpc.KindCheck, blockrpc.KindHaveLocal, blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindSizes:
 		var names blockrpc.Names
 		if err := codec.Decode(request, &names); err != nil {
 			return nil, err
@@ -181,6 +181,8 @@ func (s *Store) answerAbout(kind wire.Kind, names blockrpc.Names) (codec.Value, 
 	case blockrpc.KindRescue:
 		s.rescue(names)
 		return nil, nil
+	case blockrpc.KindSizes:
+		return s.sizesHere(names), nil
 	case blockrpc.KindUploads:
 		return s.uploads(names), nil
 	case blockrpc.KindFreed:
@@ -276,7 +278,7 @@ func (s *Store) hold(blocks []pack.Block) error {
 		// Readers ask the best owner, so the others' memory is better spent on blocks of their own.
 		blocks[i].Cold = len(b.Data) > pack.Small && slices.IndexFunc(v.ranked(b.Hash), s.isSelf) != 0
 	}
-	err := s.disk.Put(blocks)
+	err := s.disk.Put(s.withoutPurged(blocks))
 	stray := func(b pack.Block) bool { return !slices.ContainsFunc(blockrpc.Owners(v.ranked(b.Hash)), s.isSelf) }
 	if s.remote != nil || s.members.Load() != v || slices.ContainsFunc(blocks, stray) {
 		s.wantRepair()
