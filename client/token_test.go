@@ -287,7 +287,6 @@ func TestIdleDevicesVouchWhileOnlyJobsWork(t *testing.T) {
 func TestJobsOutlastACalendarThatIsBrieflyWrong(t *testing.T) {
 	cluster, alice, bob, _ := startForJobs(t, 1)
 	job := bob.job(bob.token(client.TokenSpec{}))
-	job.apply(job.file("/build/out/f", "before"))
 	setCalendar := func(ahead time.Duration) {
 		cluster.SetUserClock("alice", ahead)
 		cluster.SetUserClock("bob", ahead)
