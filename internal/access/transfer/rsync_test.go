@@ -135,6 +135,14 @@ func randomTree(t *testing.T, seed uint64) string {
 	return top
 }
 
+func fillDirs(t *testing.T, top string) {
+	for name, line := range describeTree(t, top) {
+		if line[0] == 'd' {
+			writeFiles(t, top, name+"/filler", "")
+		}
+	}
+}
+
 func TestBothDirectionsEndAsRsyncDoes(t *testing.T) {
 	t.Parallel()
 	c := inproc.Start(t, 1, "alice").Client("alice")
@@ -153,6 +161,10 @@ func TestBothDirectionsEndAsRsyncDoes(t *testing.T) {
 				flags = append(flags, "--update")
 			}
 			src, theirs, ours := randomTree(t, 2*seed), randomTree(t, 2*seed+1), randomTree(t, 2*seed+1)
+			if !s.Delete { // Even then rsync lets an empty directory give way to a file, and we do not.
+				fillDirs(t, theirs)
+				fillDirs(t, ours)
+			}
 			before := describeTree(t, ours)
 			t.Log(flags, rsync(t, src, theirs, flags...))
 			want := describeTree(t, theirs)

@@ -20,6 +20,8 @@ type Cache struct {
 	memory lru
 	disk   *disk // nil if there is none
 	memos  *disk // the same
+
+	writingMemo sync.Mutex // threads that make files in one folder at once spin in the kernel
 }
 
 // New returns a cache that may take so many bytes of memory and of dir, and a quarter as much of dir again for memos.
@@ -72,7 +74,7 @@ func (c *Cache) remember(h format.Hash, block []byte) {
 // MakeRoom deletes blocks until the disk would still have its reserve after so many more bytes,
 // or none is left. It reports whether it deleted any.
 func (c *Cache) MakeRoom(bytes int64) bool {
-	if c.disk == nil {
+	if c.disk == nil || c.disk.shortfall(bytes) <= 0 {
 		return false
 	}
 	deleted := c.disk.makeRoom(bytes)

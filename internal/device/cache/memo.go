@@ -41,6 +41,8 @@ func (c *Cache) Memo(key format.Hash) []byte {
 func (c *Cache) PutMemo(key format.Hash, data []byte) {
 	cost := max(int64(len(data)), minMemoCost)
 	if c.memos != nil && cost <= c.memos.files.limit {
+		c.writingMemo.Lock()
+		defer c.writingMemo.Unlock()
 		c.memos.store(item{key, cost, append(memoSum(key, data), data...)})
 	}
 }
