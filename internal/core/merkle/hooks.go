@@ -18,15 +18,15 @@ type Source interface {
 // A Runner is a Source that can pass many branches at once. Most walks follow a
 // single tag through a directory, and then need no nodes on the way.
 type Runner interface {
-	// Run follows a tag from a stub for as long as there are branches, and
-	// returns what is there and its depth. That is the same depth if it cannot.
-	Run(r *Arena, stub *Node, depth int, tag format.Tag) (*Node, int)
-	// Beside fills hashes with those of the sides that Run passed by.
-	Beside(stub *Node, depth int, tag format.Tag, hashes []*format.Hash)
+	// Run follows a tag from a stub for as long as there are branches, and returns what is there.
+	// It appends to beside the hash of each side that it passes by: none, if it cannot run.
+	Run(r *Arena, stub *Node, depth int, tag format.Tag, beside []byte) (*Node, []byte)
 }
 
-// A run is the depths between which a walk has followed the tag in a stub that
-// is still shut. The stub's child[0] is where that led.
+const hashBytes = len(format.Hash{})
+
+// A run is the depths between which a walk has followed the tag in a stub that is still
+// shut. The stub's child[0] is where that led, and its data are the hashes beside the way.
 type run struct{ from, to uint8 }
 
 // skip returns the furthest node on the way to a tag that needs no opening.
@@ -38,9 +38,12 @@ func (w *Walk) skip(n *Node, depth int, tag format.Tag) (*Node, int) {
 		return n, depth
 	}
 	if runner, ok := n.from.(Runner); ok && n.run.to == 0 {
-		if end, to := runner.Run(w.arena, n, depth, tag); to > depth {
-			n.run, n.tag, n.child[0] = run{uint8(depth), uint8(to)}, tag, end
-			w.recorded += (to - depth) * branchCost
+		end, beside := runner.Run(w.arena, n, depth, tag, w.arena.beside)
+		passed := beside[len(w.arena.beside):]
+		w.arena.beside = beside
+		if count := len(passed) / hashBytes; count > 0 {
+			n.run, n.tag, n.child[0], n.data = run{uint8(depth), uint8(depth + count)}, tag, end, passed
+			w.recorded += count * branchCost
 		}
 	}
 	if n.run.to == 0 || n.tag != tag {
@@ -59,7 +62,7 @@ func (n *Node) openStub(depth int) error {
 	if n.run = (run{}); rest.from == rest.to {
 		*next = end
 	} else {
-		(*next).run, (*next).tag, (*next).child[0] = rest, n.tag, end
+		(*next).run, (*next).tag, (*next).child[0], (*next).data = rest, n.tag, end, n.data[hashBytes:]
 	}
 	return nil
 }
@@ -67,19 +70,16 @@ func (n *Node) openStub(depth int) error {
 // appendRun writes the branches of a run, as if each had been opened.
 func (n *Node) appendRun(b []byte) []byte {
 	var room [16]*format.Hash
-	from, count := int(n.run.from), int(n.run.to-n.run.from)
-	beside := slices.Grow(n.room.beside[:0], count)[:count]
-	n.from.(Runner).Beside(n, from, n.tag, beside)
 	right := room[:0]
-	for i, h := range beside {
-		if b = append(b, byte(kindBranch)); bit(&n.tag, from+i) == 1 {
+	for i := range int(n.run.to - n.run.from) {
+		h := (*format.Hash)(n.data[i*hashBytes:])
+		if b = append(b, byte(kindBranch)); bit(&n.tag, int(n.run.from)+i) == 1 {
 			b = appendShut(b, h)
 		} else {
 			right = append(right, h)
 		}
 	}
-	clear(beside)
-	n.room.beside, b = beside, n.child[0].appendSeen(b)
+	b = n.child[0].appendSeen(b)
 	for _, h := range slices.Backward(right) {
 		b = appendShut(b, h)
 	}

@@ -2,25 +2,6 @@ package triestore
 
 import "math/bits"
 
-// A ref says where a record is and what it is. Zero is the empty trie.
-//
-//	bits 0-39   its place in the arena
-//	bits 40-59  its length
-//	bits 60-63  its form
-type ref uint64
-
-// The forms of a record. The forms from 1 to packLeaves are packs of so many.
-const (
-	packLeaves = 4
-	kindBranch = 14
-	kindDir    = 15
-)
-
-func (r ref) offset() uint64 { return uint64(r) & (1<<40 - 1) }
-func (r ref) length() int    { return int(r >> 40 & (1<<20 - 1)) }
-func (r ref) kind() int      { return int(r >> 60) }
-func (r ref) isPack() bool   { return r.kind() <= packLeaves }
-
 const chunkBytes = 1 << 20
 
 // chunks only grow, so a reader may keep an old copy of the slice. They are not
@@ -40,9 +21,10 @@ func (c *chunks) grow() int {
 }
 
 // An arena hands out blocks of memory in which the garbage collector has nothing
-// to look at. A freed block waits for the next record of its class, and no
-// chunk is ever given back.
+// to look at. A freed block waits for the next record of its class. Its chunks
+// are given back all together, after a flush.
 type arena struct {
+	number int // 0 or 1, as in its refs
 	chunks
 	free     [][]uint64 // places, by class
 	fresh    [2]span    // for packs, and for directories, which every walk passes and so lie close together
@@ -59,9 +41,15 @@ func classOf(length int) (class, size int) {
 	return (shift-4)*32 + steps, steps << shift
 }
 
+// leastBlock keeps a forwarding small.
+const leastBlock = 64
+
+// blockFor returns the class and the size of the block that holds a record.
+func blockFor(r ref) (class, size int) { return classOf(max(r.length(), leastBlock)) }
+
 func (a *arena) allocate(form, length int) ref {
-	class, size := classOf(length)
-	r := ref(form)<<60 | ref(length)<<40
+	r := ref(form)<<kindShift | ref(length)<<lengthShift | ref(a.number)<<arenaShift
+	class, size := blockFor(r)
 	a.used += size
 	if form == kindBranch {
 		return r | ref(a.branches.take(&a.chunks))
@@ -84,7 +72,7 @@ func (a *arena) allocate(form, length int) ref {
 }
 
 func (a *arena) release(r ref) {
-	class, size := classOf(r.length())
+	class, size := blockFor(r)
 	if a.used -= size; r.kind() == kindBranch {
 		a.branches.give(r.offset())
 		return

@@ -2,27 +2,14 @@ package triestore
 
 import (
 	"bytes"
-
-	"forkguard.dev/forkguard/internal/core/format"
+	"cmp"
 )
 
-// A Trie is one that a Differ can compare. The zero value is the empty trie.
-type Trie struct{ ref ref }
-
-// A Leaf is one as its record holds it. The zero value stands for none.
-type Leaf struct {
-	Found, IsDir bool
-	Tag          format.Tag
-	Value        []byte
-	Children     Trie
-	ChildrenHash format.Hash
-}
-
 // A Differ compares two versions straight from their records, which makes no
-// garbage. What it returns is good until End.
+// garbage. What it returns is good until End, and holds only if Err is nil.
 type Differ struct {
-	chunks
 	versions [2]*Version
+	readers  [2]reader
 	leaves   [2][]Leaf
 }
 
@@ -31,38 +18,42 @@ func NewDiffer(before, after *Version) (*Differ, error) {
 	if !before.pin() {
 		return nil, ErrGone
 	}
-	return &Differ{chunks: after.chunks, versions: [2]*Version{before, after}}, nil // they close in order
+	readers := [2]reader{{storage: &before.storage}, {storage: &after.storage}}
+	return &Differ{versions: [2]*Version{before, after}, readers: readers}, nil // they close in order
 }
 
 // End ends the lease.
 func (d *Differ) End() { d.versions[0].End() }
 
+// Err returns the first failure to read a page.
+func (d *Differ) Err() error { return cmp.Or(d.readers[0].err, d.readers[1].err) }
+
 // Roots returns one of the roots, in both versions.
-func (d *Differ) Roots(which int) (tries [2]Trie) {
-	for i, v := range d.versions {
-		if root := v.Roots[which]; root != nil {
-			tries[i].ref = ref(root.Ref())
-		}
-	}
-	return tries
+func (d *Differ) Roots(which int) [2]Trie {
+	return [2]Trie{d.versions[0].tops[which], d.versions[1].tops[which]}
 }
 
-// Diff visits, in order, each tag whose leaf differs between two tries. visit
-// must not keep the pointers, or call Diff.
+// Diff visits, in order, each tag whose leaf differs between two tries: one of the earlier
+// version, and one of the later. visit must not keep the pointers, or call Diff.
 func (d *Differ) Diff(tries [2]Trie, visit func(before, after *Leaf)) {
-	a, b := tries[0].ref, tries[1].ref
+	d.diff(&tries[0], &tries[1], visit)
+}
+
+func (d *Differ) diff(a, b *Trie, visit func(before, after *Leaf)) {
 	switch {
-	case a == b:
-	case a.kind() == kindBranch && (b == 0 || b.kind() == kindBranch), a == 0 && b.kind() == kindBranch:
-		left, right := d.below(a), d.below(b)
+	case a.hash == b.hash:
+	case a.isBranchOrEmpty() && b.isBranchOrEmpty():
+		before, after := d.readers[0].below(a), d.readers[1].below(b)
 		for side := range 2 {
-			d.Diff([2]Trie{{left[side]}, {right[side]}}, visit)
+			d.diff(&before[side], &after[side], visit)
 		}
 	default: // one side has only a few leaves
-		d.leaves = [2][]Leaf{d.appendLeaves(d.leaves[0][:0], a), d.appendLeaves(d.leaves[1][:0], b)}
+		d.leaves = [2][]Leaf{d.readers[0].appendLeaves(d.leaves[0][:0], a), d.readers[1].appendLeaves(d.leaves[1][:0], b)}
 		merge(d.leaves[0], d.leaves[1], visit)
 	}
 }
+
+func (t *Trie) isBranchOrEmpty() bool { return t.ref == 0 || t.ref.kind() == kindBranch }
 
 var none Leaf
 
@@ -82,23 +73,4 @@ func merge(a, b []Leaf, visit func(before, after *Leaf)) {
 			a, b = a[1:], b[1:]
 		}
 	}
-}
-
-func (c chunks) appendLeaves(leaves []Leaf, r ref) []Leaf {
-	if r == 0 {
-		return leaves
-	}
-	record, below := c.record(r), c.below(r)
-	switch r.kind() {
-	case kindBranch:
-		return c.appendLeaves(c.appendLeaves(leaves, below[0]), below[1])
-	case kindDir:
-		return append(leaves, Leaf{true, true, format.Tag(record[dirTag:]), record[dirValue:], Trie{below[0]}, *linkHash(record)})
-	}
-	for len(record) > 0 {
-		leaf := Leaf{Found: true}
-		leaf.Tag, leaf.Value, record = cutLeaf(record)
-		leaves = append(leaves, leaf)
-	}
-	return leaves
 }

@@ -2,6 +2,8 @@ package triestore
 
 import (
 	"encoding/binary"
+	"sync/atomic"
+	"unsafe"
 
 	"forkguard.dev/forkguard/internal/core/format"
 )
@@ -23,11 +25,18 @@ const (
 )
 
 func linkHash(link []byte) *format.Hash { return (*format.Hash)(link) }
-func linkRef(link []byte) ref           { return ref(binary.LittleEndian.Uint64(link[hashBytes:])) }
+
+// A flush replaces the refs in records that others are reading. Every record begins on a word.
+func refWord(link []byte) *uint64 {
+	return (*uint64)(unsafe.Pointer((*[wordBytes]byte)(link[hashBytes:])))
+}
+
+func linkRef(link []byte) ref       { return ref(atomic.LoadUint64(refWord(link))) }
+func replaceRef(link []byte, r ref) { atomic.StoreUint64(refWord(link), uint64(r)) }
 
 func side(tag *format.Tag, depth int) int { return int(tag[uint(depth)/8] >> (7 - uint(depth)%8) & 1) }
 
-func putRef(link []byte, r ref) { binary.LittleEndian.PutUint64(link[hashBytes:], uint64(r)) }
+func putRef(link []byte, r ref) { *refWord(link) = uint64(r) }
 
 func appendLeaf(pack []byte, tag format.Tag, value []byte) []byte {
 	return append(binary.AppendUvarint(append(pack, tag[:]...), uint64(len(value))), value...)
@@ -42,12 +51,8 @@ func cutLeaf(pack []byte) (tag format.Tag, value, rest []byte) {
 
 // below returns the refs in a record.
 func (c chunks) below(r ref) (refs [2]ref) {
-	switch r.kind() {
-	case kindBranch:
-		refs[1] = linkRef(c.record(r)[linkBytes:])
-		fallthrough
-	case kindDir:
-		refs[0] = linkRef(c.record(r))
+	for i := range r.links() {
+		refs[i] = linkRef(c.record(r)[i*linkBytes:])
 	}
 	return refs
 }

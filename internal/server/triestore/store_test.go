@@ -108,17 +108,19 @@ func (p pair) whole(w *merkle.Walk) bool {
 	return err == nil && maps.Equal(got, contents(new(merkle.Walk), p.twin, "", map[string]string{}))
 }
 
-func start() (*Store, pair) {
-	f := new(Store)
+func start() (*Store, pair) { return startIn(new(Store)) }
+
+func startIn(f *Store) (*Store, pair) {
 	other := f.Insert(merkle.Leaf(format.Tag{}, []byte("stays")))
-	return f, pair{Version: f.Start([2]*merkle.Node{nil, f.Insert(merkle.Dir(format.Tag{}, nil, other))})}
+	v, _ := f.Start([2]*merkle.Node{nil, f.Insert(merkle.Dir(format.Tag{}, nil, other))})
+	return f, pair{Version: v}
 }
 
 func (f *Store) reachable(r ref) (bytes int) {
 	if r == 0 {
 		return 0
 	}
-	_, bytes = classOf(r.length())
+	_, bytes = blockFor(r)
 	return bytes + f.reachable(f.below(r)[0]) + f.reachable(f.below(r)[1])
 }
 

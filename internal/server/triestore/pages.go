@@ -1,0 +1,159 @@
+package triestore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/maypok86/otter/v2"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// ErrUnreadable is wrapped by the error of a page that is damaged, or cannot be read.
+var ErrUnreadable = errors.New("a page of the tree cannot be read")
+
+// Paging says where a store keeps what it has no memory for.
+type Paging struct {
+	FS   vfs.FS
+	Path string // of its files, without their endings
+	// Memory is about how many bytes its records should take.
+	Memory int
+	// Failed is told of the first page that cannot be read, before its reader is.
+	Failed func(error)
+}
+
+const (
+	// Half of the memory caches pages. The rest is for an arena, another while that is flushed, and old versions.
+	cacheShare, arenaShare = 2, 8
+	// maxArena bounds what a start has to bring up to date, and so the time that it takes.
+	maxArena = 512 << 20
+	// cacheOverhead is about what the cache needs to keep one page.
+	cacheOverhead = 128
+	// diskReserve is left to the log and to checkpoints, which cannot wait as a flush can.
+	diskReserve = 64 << 20
+)
+
+func (c *Paging) arenaLimit() int   { return min(c.Memory/arenaShare, maxArena) }
+func (c *Paging) pagesPath() string { return c.Path + ".pages" }
+func (c *Paging) imagePath() string { return c.Path + ".image" }
+
+func (c *Paging) hasDiskSpace() bool {
+	usage, err := c.FS.GetDiskUsage(c.FS.PathDir(c.Path))
+	return err != nil || usage.AvailBytes > diskReserve
+}
+
+// Remove deletes the files of a store that is not open.
+func (c *Paging) Remove() error {
+	for _, path := range []string{c.imagePath(), c.pagesPath()} {
+		if err := c.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// A pageFile reads pages through a cache. Readers share no lock, so none waits for another's read.
+type pageFile struct {
+	Paging
+	file  vfs.File // nil until there is a page
+	cache *otter.Cache[pageID, []byte]
+	reads atomic.Uint64
+
+	prefetching sync.WaitGroup
+	prefetchers chan struct{} // a place for each
+
+	failing sync.Once
+	failure atomic.Pointer[error]
+}
+
+func (p *pageFile) open() (err error) {
+	if p.file != nil {
+		return nil
+	}
+	p.cache = otter.Must(&otter.Options[pageID, []byte]{
+		MaximumWeight: uint64(max(p.Memory/cacheShare, 1)),
+		Weigher:       func(_ pageID, page []byte) uint32 { return uint32(cap(page)) + cacheOverhead },
+	})
+	file, err := p.FS.OpenReadWrite(p.pagesPath(), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
+	if err == nil {
+		p.file = file
+	}
+	return err
+}
+
+// get returns the page that a link with a hash leads into. It never changes.
+func (p *pageFile) get(id pageID, h *format.Hash) ([]byte, error) {
+	if page, ok := p.cache.GetIfPresent(id); ok {
+		return page, nil
+	}
+	page, err := p.read(id)
+	if err == nil && !isPage(page, id, h) {
+		err = errors.New("it is not what was written")
+	}
+	if err != nil {
+		return nil, p.fail(fmt.Errorf("%w: block %d of %s: %v", ErrUnreadable, id.block(), p.pagesPath(), err))
+	}
+	p.cache.Set(id, page)
+	return page, nil
+}
+
+var blockBuffers = sync.Pool{New: func() any { return new([blockBytes]byte) }}
+
+func (p *pageFile) read(id pageID) ([]byte, error) {
+	p.reads.Add(1)
+	first := blockBuffers.Get().(*[blockBytes]byte)
+	defer blockBuffers.Put(first)
+	start := int64(id.block()) * blockBytes
+	if _, err := p.file.ReadAt(first[:], start); err != nil {
+		return nil, err
+	}
+	length := pageLength(first[:])
+	if length < rootPlace || length > 2*chunkBytes {
+		return nil, errors.New("its length is wrong")
+	}
+	if length <= blockBytes {
+		return bytes.Clone(first[:length]), nil
+	}
+	page := make([]byte, length)
+	_, err := p.file.ReadAt(page, start)
+	return page, err
+}
+
+// fail also gives up the image, so that the next store in these files starts with none.
+func (p *pageFile) fail(err error) error {
+	p.failing.Do(func() {
+		p.failure.Store(&err)
+		p.FS.Remove(p.imagePath()) // Close tries again
+		p.Failed(err)
+	})
+	return err
+}
+
+func (p *pageFile) err() error {
+	if p == nil {
+		return nil
+	}
+	if failure := p.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (p *pageFile) close() error {
+	if p == nil || p.file == nil {
+		return nil
+	}
+	p.prefetching.Wait()
+	p.failing.Do(func() {}) // a reader who comes too late has found no damage
+	err := p.file.Close()
+	p.cache.InvalidateAll()
+	if p.err() != nil {
+		return errors.Join(err, p.Remove())
+	}
+	return err
+}
