@@ -226,7 +226,8 @@ const (
 	ApplySignedPaths   = 3 // a protected directory's link signs its path
 	ApplyCharter       = 4 // nodes, administrators and generations come from a charter
 	ApplyZones         = 5 // nodes can have zones, and rules can be scratch
-	ApplyVersion       = ApplyZones
+	ApplyTokens        = 6 // users can make tokens, and jobs work under them
+	ApplyVersion       = ApplyTokens
 )
 
 // Settings are the policy's single values.
@@ -293,13 +294,17 @@ type Edits struct {
 
 	// Charter, if not nil, replaces the policy's.
 	Charter *Charter
+
+	// Listeners, if not nil, replace the policy's.
+	Listeners *Listeners
 }
 
 func (e *Edits) codeOptions(c *codec.Coder) {
 	hasSettings := e.Settings != nil
 	hasDelivery := e.Delivery != nil
 	hasCharter := e.Charter != nil
-	c.Flags(&hasSettings, &hasDelivery, &hasCharter)
+	hasListeners := e.Listeners != nil
+	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners)
 	if hasSettings {
 		if c.Reading() {
 			e.Settings = new(Settings)
@@ -317,6 +322,12 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 			e.Charter = new(Charter)
 		}
 		e.Charter.Code(c)
+	}
+	if hasListeners {
+		if c.Reading() {
+			e.Listeners = new(Listeners)
+		}
+		e.Listeners.Code(c)
 	}
 }
 
