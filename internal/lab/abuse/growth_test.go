@@ -1,8 +1,11 @@
 package abuse_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -15,27 +18,39 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
+// addBallast adds up to 40 MB to the tree.
+func addBallast(ctx context.Context, c *client.Client) (err error) {
+	ballast := client.Attr{Xattrs: map[string][]byte{"user.x": make([]byte, 8000)}}
+	for i := 0; err == nil && i < 50; i++ {
+		var changes []client.Change
+		for j := range 100 {
+			changes = append(changes, client.Write(fmt.Sprint("/a", i, "-", j), nil, ballast))
+		}
+		_, err = c.Apply(ctx, changes...)
+	}
+	return err
+}
+
+// Only a node that cannot write the tree's pages runs out of memory for it.
 func TestAUserCannotGrowTheTreeBeyondANodesMemory(t *testing.T) {
 	c := inproc.Start(t, 1, "alice", "bob", "carol", "mallory")
 	c.TreeMemory = 32 << 20
 	c.Restart(0)
+	obstacle := filepath.Join(c.NodeDir(0), "data", "ledger", "tree.pages")
+	must(t, "a folder takes the place of the pages", os.Mkdir(obstacle, 0o700))
 	ctx, mallory := within(t, 3*patience), c.Client("mallory")
-	ballast := client.Attr{Xattrs: map[string][]byte{"user.x": make([]byte, 8000)}}
-	var err error
-	for i := 0; err == nil && i < 50; i++ { // 40 MB
-		var changes []client.Change
-		for j := range 100 {
-			changes = append(changes, client.Write(fmt.Sprint("/", i, "-", j), nil, ballast))
-		}
-		_, err = mallory.Apply(ctx, changes...)
-	}
-	if !errors.Is(err, client.ErrNoSpace) || c.Stats(0).Trouble() == "" {
+	if err := addBallast(ctx, mallory); !errors.Is(err, client.ErrNoSpace) || c.Stats(0).Trouble() == "" {
 		t.Fatalf("mallory is told %v, and the operator %q", err, c.Stats(0).Trouble())
 	}
 	work(t, c)
-	_, err = mallory.Apply(ctx, client.Remove("/0-0"))
+	_, err := mallory.Apply(ctx, client.Remove("/a0-0"))
 	must(t, "mallory removes a file", err)
 	must(t, "alice revokes", c.Client("alice").Revoke(ctx, "mallory"))
+	must(t, "the operator makes way", os.Remove(obstacle))
+	for c.Stats(0).Frontend.TreeNearlyFull {
+		_, err := c.Client("alice").Stat(ctx, "/a0-1")
+		must(t, "alice finds what was saved", err)
+	}
 	c.Restart(0)
 	work(t, c)
 }

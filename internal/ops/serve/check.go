@@ -59,6 +59,10 @@ func (c *Config) check() (n node.Config, level slog.Level, err error) {
 	} else if err := writable(n.DataDir); err != nil {
 		problems = append(problems, badField("data", "%v", err, "name a folder that this user may write to"))
 	}
+	n.TreeCache = c.TreeCacheBytes
+	if c.TreeCacheBytes < 0 {
+		problems = append(problems, badField("tree_cache_bytes", "%d is negative", c.TreeCacheBytes, "leave it out, and the tree gets its part of the memory"))
+	}
 	if c.Monitor != "" {
 		problems = append(problems, checkAddr("monitor", c.Monitor))
 	}

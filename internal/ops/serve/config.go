@@ -37,6 +37,10 @@ type Config struct {
 	Monitor   string `toml:"monitor"`
 	LogFormat string `toml:"log_format"`
 	LogLevel  string `toml:"log_level"`
+	// TreeCacheBytes holds the tree to less memory than its part of the node's budget. It gains only memory, and
+	// is off because what does not fit is read from disk. Set it on a machine that the node
+	// shares, and has no control group on. See journal/paging-the-tree.md.
+	TreeCacheBytes int `toml:"tree_cache_bytes"`
 	// S3 lets the contents outgrow the nodes' disks. No gain in speed was measured: small files are slower. It is
 	// off for that reason, and because it needs a store, and there is no way back to disks. Set it if the data is
 	// mostly large files or outgrows the nodes, and somebody already runs a store. See
@@ -66,6 +70,7 @@ zone = %q
 # monitor = "127.0.0.1:7401"  # serves /metrics, /healthz and /readyz
 # log_format = "text"         # or "json"
 # log_level = "info"          # or "debug", "warn", "error"
+# tree_cache_bytes = 0        # memory for the tree, if it is to have less than its part
 
 # To keep blocks in an object store, the same on all nodes. The keys come from
 # AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.

@@ -61,7 +61,7 @@ type Summary struct {
 }
 
 func options(dir, name string) ledger.Options {
-	return ledger.Options{Dir: filepath.Join(dir, name), Logger: slog.New(slog.DiscardHandler)}
+	return ledger.Options{Dir: filepath.Join(dir, name), Logger: slog.New(slog.DiscardHandler), DropPages: true}
 }
 
 // Make brings the backup up to date. It holds all that was saved before the

@@ -77,6 +77,7 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 		detained = carried > 0 && f.Blocks.Behind()
 		v.entry.Blocks, r.Blocks, v.stored = r.Blocks, nil, len(absent) == 0 && !detained
 	}
+	f.Ledger.Prefetch(structure)
 	needsStoring, err := s.enqueueSave(v)
 	if needsStoring {
 		s.workers.Go(func() { s.storeBlocks(v, r.Blocks, absent) })

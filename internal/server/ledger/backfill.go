@@ -263,16 +263,11 @@ func (f *fetcher) firstCheckpointGiven(sizes Span) (uint64, error) {
 	return request.span.To, err
 }
 
-// ErrNoMemory means that the ledger has the epochs, but no memory for the tree to replay them in.
-var ErrNoMemory = errors.New("there is no memory for a second tree")
-
 // replay applies stored epochs to the checkpoint before them, in a second tree, and makes
 // more checkpoints on the way and at the end. next is the size of the one that is there already.
 func (f *fetcher) replay(s Span, next uint64) error {
-	if f.TreeMemory > 0 && 2*f.Tip().TreeBytes > f.TreeMemory {
-		return ErrNoMemory
-	}
 	past := f.diskOnly()
+	defer past.dropTree(pastTree)
 	header, err := f.Header(s.From - 1)
 	if err != nil {
 		return err
@@ -280,7 +275,7 @@ func (f *fetcher) replay(s Span, next uint64) error {
 	saved := &Epoch{Header: header}
 	policy, err := f.Policy(&header)
 	if err == nil {
-		err = past.loadState(saved, policy)
+		err = past.loadState(saved, policy, pastTree)
 	}
 	if err != nil {
 		return fmt.Errorf("loading the state at epoch %d: %w", s.From, err)
@@ -303,6 +298,10 @@ func (f *fetcher) replay(s Span, next uint64) error {
 		}
 		if err := f.saveReplayed(past, saved, epochs, next); err != nil {
 			return err
+		}
+		if tip.Size() < s.To {
+			past.freezeTree()
+			past.flushTree(tip.Size())
 		}
 		saved = tip
 		epochs = nil

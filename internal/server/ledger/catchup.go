@@ -272,7 +272,7 @@ func (l *Ledger) append(e *Epoch) error {
 	if err := l.applyAgain(l.Tip(), e); err != nil {
 		return l.failure.set(err)
 	}
-	e.TreeBytes = l.tries.Used()
+	e.TreeBytes = l.treeBytes()
 	l.mu.Lock()
 	l.publish(e)
 	l.partial = true

@@ -475,9 +475,10 @@ func TestEpochsAreReplayedLaterThoughTheHorizonHasRisenIntoThem(t *testing.T) {
 		w.wander(40, false)
 		w.snapshot(0, w.Size()/3)
 		fx.Must(0, w.Checkpoint(unpaced))
-		cramped := from(w.goOnWith(fx.Must(w.Target()), w.Ledger))
-		cramped.TreeMemory = 1
-		if err := w.Backfill(cramped, func() {}); !errors.Is(err, ledger.ErrNoMemory) || w.Lack().NeedsOthers() || w.Sought() {
+		source := from(w.goOnWith(fx.Must(w.Target()), w.Ledger))
+		var stopped error
+		source.Pace = func() error { return stopped }
+		if err := w.Backfill(source, func() { stopped = io.ErrClosedPipe }); !errors.Is(err, io.ErrClosedPipe) || w.Lack().NeedsOthers() || w.Sought() {
 			w.t.Fatalf("it lacks %q: %v", w.Lack(), err)
 		}
 		w.limit(ledger.Limits{Horizon: w.Size() * 2 / 3})

@@ -24,7 +24,10 @@ type diff struct {
 	// one side only.
 	dirs  map[format.Stamp][2]triestore.Trie
 	after map[format.Stamp]triestore.Trie // of each that was compared
-	buf   []byte                          // for records
+	// emptied are those that were compared with nothing. Their leaves are not
+	// listed, so that removing a tree takes no memory for each of its files.
+	emptied map[format.Stamp]bool
+	buf     []byte // for records
 }
 
 // changedLeaf leaf is one side of a difference, or both.
@@ -34,13 +37,16 @@ type changedLeaf struct {
 }
 
 func (d *diff) compare(dir format.Stamp, tries [2]triestore.Trie) {
-	if tries[1] != (triestore.Trie{}) {
+	isEmptied := tries[0] != triestore.Trie{} && tries[1] == triestore.Trie{}
+	if isEmptied {
+		d.emptied[dir] = true
+	} else {
 		d.after[dir] = tries[1]
 	}
 	d.Diff(tries, func(before, after *triestore.Leaf) {
 		c := changedLeaf{leafKey: leafKey{dir: dir}}
 		for side, leaf := range [2]*triestore.Leaf{before, after} {
-			if leaf.Found {
+			if leaf.Found && !isEmptied {
 				c.tag, c.records[side] = leaf.Tag, d.record(leaf)
 			}
 			if leaf.Children != (triestore.Trie{}) {
@@ -50,7 +56,9 @@ func (d *diff) compare(dir format.Stamp, tries [2]triestore.Trie) {
 				d.dirs[id] = pair
 			}
 		}
-		d.leaves = append(d.leaves, c)
+		if !isEmptied {
+			d.leaves = append(d.leaves, c)
+		}
 	})
 }
 
@@ -115,7 +123,7 @@ func (b *batch) putDirs(from, to *triestore.Version, size uint64, old dirUsages)
 		return nil, err
 	}
 	defer differ.End()
-	d := diff{Differ: differ, dirs: map[format.Stamp][2]triestore.Trie{}, after: map[format.Stamp]triestore.Trie{}}
+	d := diff{Differ: differ, dirs: map[format.Stamp][2]triestore.Trie{}, after: map[format.Stamp]triestore.Trie{}, emptied: map[format.Stamp]bool{}}
 	d.compare(registryDir, d.Roots(registryRoot))
 	d.compare(rootDir, d.Roots(filesRoot))
 	d.compareDirs()
@@ -126,12 +134,13 @@ func (b *batch) putDirs(from, to *triestore.Version, size uint64, old dirUsages)
 		for ; n < len(leaves) && leaves[n].dir == dir; n++ {
 			t.change(leaves[n].records[0], leaves[n].records[1])
 		}
-		w := layerWriter{batch: b, layer: layer{dir: dir, size: size, full: t.wasteful()}}
+		w := layerWriter{batch: b, layer: layer{dir: dir, size: size, full: t.wasteful() || d.emptied[dir]}}
 		if w.full {
 			var record []byte
-			t.stored = t.live
+			t = dirUsage{}
 			d.Diff([2]triestore.Trie{1: d.after[dir]}, func(_, leaf *triestore.Leaf) {
 				record = appendRecord(record[:0], leaf)
+				t.change(nil, record)
 				w.add(leaf.Tag, record)
 			})
 		} else {
@@ -140,7 +149,12 @@ func (b *batch) putDirs(from, to *triestore.Version, size uint64, old dirUsages)
 			}
 		}
 		w.flush()
+		delete(d.emptied, dir)
 		now[dir], leaves = t, leaves[n:]
 	}
-	return now, nil
+	for dir := range d.emptied {
+		b.putFullLayer(dir, size, nil)
+		now[dir] = dirUsage{}
+	}
+	return now, d.Err()
 }

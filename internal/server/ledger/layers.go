@@ -189,7 +189,12 @@ type listing struct {
 // eachPage visits the pages that make up a directory at the last checkpoint of at most a size,
 // the newest layer first. visit must not keep k or page.
 func (l *Ledger) eachPage(dir format.Stamp, size uint64, visit func(y layer, k, page []byte) error) error {
-	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: layersFrom(dir, size), UpperBound: layersFrom(dir, 0)})
+	return l.eachPageSince(dir, 0, size, visit)
+}
+
+// eachPageSince is eachPage without the layers that there were at an earlier size.
+func (l *Ledger) eachPageSince(dir format.Stamp, since, size uint64, visit func(y layer, k, page []byte) error) error {
+	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: layersFrom(dir, size), UpperBound: layersFrom(dir, since)})
 	if err != nil {
 		return err
 	}
@@ -240,6 +245,28 @@ func (l *Ledger) readDirUpTo(dir format.Stamp, size uint64, room int) (s listing
 		s.merge(above, full)
 	}
 	return s, err
+}
+
+var errFullLayer = errors.New("the directory has been written anew")
+
+// readChanges returns, in order, the last item of each tag that a directory got between two checkpoints, and
+// the bytes of all that it got. It fails with errFullLayer if one of its layers there is full.
+func (l *Ledger) readChanges(dir format.Stamp, since, size uint64) (items []dirItem, stored int, err error) {
+	var all []dirItem
+	err = l.eachPageSince(dir, since, size, func(y layer, _, page []byte) (err error) {
+		if y.full {
+			return errFullLayer
+		}
+		all, err = appendItems(all, bytes.Clone(page))
+		return err
+	})
+	for _, i := range stableOrder(all) {
+		stored += itemBytes(all[i].record)
+		if len(items) == 0 || items[len(items)-1].tag != all[i].tag {
+			items = append(items, all[i])
+		}
+	}
+	return items, stored, err
 }
 
 // merge keeps the first item of each tag, unless that removes it.

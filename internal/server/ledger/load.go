@@ -2,13 +2,17 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"sync"
 	"sync/atomic"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/server/triestore"
 )
 
 func leavesOf(room *merkle.Arena, items []dirItem, from merkle.Source) []*merkle.Node {
@@ -27,48 +31,171 @@ func buildDir(room *merkle.Arena, dir format.Stamp, leaves []*merkle.Node, depth
 	return n, nil
 }
 
-// A loader plants the whole tree of a checkpoint, on every core.
+// errImage means that an image and the layers after it do not add up to a checkpoint.
+var errImage = errors.New("the tree's pages do not lead to the checkpoint")
+
+// loadTree starts the ledger's tries, which must be empty, at the checkpoint that ends with a header.
+func (l *Ledger) loadTree(h *format.Header, name string) (*triestore.Version, error) {
+	files := l.options.paging(name)
+	var isLoaded atomic.Bool
+	files.Failed = func(err error) {
+		if isLoaded.Load() {
+			l.failure.set(err)
+		}
+	}
+	v, err := l.loadTreeIn(files, h)
+	if errors.Is(err, ErrPages) || errors.Is(err, errImage) {
+		cmp.Or(l.options.Logger, slog.Default()).Warn("making the tree's pages anew", "error", err)
+		if err := cmp.Or(l.tries.Close(), files.Remove()); err != nil {
+			return nil, err
+		}
+		l.tries = triestore.Store{}
+		clear(l.dirUsages)
+		v, err = l.loadTreeIn(files, h)
+	}
+	if err != nil {
+		return nil, err
+	}
+	isLoaded.Store(true)
+	l.freezeTree()
+	l.flushTree(h.Number + 1)
+	return v, nil
+}
+
+func (l *Ledger) loadTreeIn(files triestore.Paging, h *format.Header) (*triestore.Version, error) {
+	old, encoded, err := l.tries.Open(files)
+	if err != nil {
+		return nil, err
+	}
+	note := imageNote{usages: l.dirUsages}
+	if encoded != nil && codec.Decode(encoded, &note) != nil || note.size > h.Number+1 {
+		return nil, errImage
+	}
+	// Some goroutines only wait for their children, and others for the disk.
+	ld := &loader{ledger: l, since: note.size, size: h.Number + 1, busy: make(chan struct{}, max(2*runtime.GOMAXPROCS(0), 16))}
+	var roots [2]*merkle.Node
+	if roots[filesRoot], err = ld.dir(rootDir, h.Files, old[filesRoot]); err != nil {
+		return nil, err
+	}
+	if roots[registryRoot], err = ld.dir(registryDir, h.Registry, old[registryRoot]); err != nil {
+		return nil, err
+	}
+	return l.tries.Start(roots)
+}
+
+// A loader makes the tree of a checkpoint, on every core, of an earlier one's image and of the layers since.
+// It reads nothing of a directory that has not changed, and all of the tree only if there is no image.
 type loader struct {
-	ledger *Ledger
-	size   uint64
-	busy   chan struct{} // a place for each goroutine
-	mu     sync.Mutex    // for the ledger's tallies
+	ledger      *Ledger
+	since, size uint64        // of the two checkpoints
+	busy        chan struct{} // a place for each goroutine
+	mu          sync.Mutex    // for the ledger's dirUsages
 	// failure is a directory that could not be read, after which no more are tried. Pebble searches
 	// a rotten block for its flipped bit at every read, and one block can hold hundreds of directories.
 	failure atomic.Pointer[error]
 }
 
-func newLoader(l *Ledger, size uint64) *loader {
-	return &loader{ledger: l, size: size, busy: make(chan struct{}, 2*runtime.GOMAXPROCS(0))} // some only wait for their children
+// A dirPatch is a directory as some items, in order, on top of a trie of the image.
+type dirPatch struct {
+	base  triestore.Trie
+	items []dirItem
 }
 
-func (ld *loader) dir(dir format.Stamp, want format.Hash) (*merkle.Node, error) {
+// dir inserts a directory, which the image may have as old.
+func (ld *loader) dir(dir format.Stamp, want format.Hash, old triestore.Trie) (*merkle.Node, error) {
 	if failure := ld.failure.Load(); failure != nil {
 		return nil, *failure
 	}
-	s, err := ld.ledger.readDir(dir, ld.size)
+	patch, err := ld.read(dir, want, old)
 	if err != nil {
 		ld.failure.Store(new(err))
 		return nil, err
 	}
 	room := merkle.Borrow()
 	defer room.Release()
+	changes, err := ld.changes(room, patch.items, old)
+	if err != nil {
+		return nil, err
+	}
+	n, err := ld.ledger.tries.Patch(room, patch.base, changes)
+	switch {
+	case err != nil:
+		return nil, err
+	case n.Hash() == want:
+		return ld.ledger.tries.Insert(n), nil
+	case patch.base != triestore.Trie{}:
+		return nil, errImage
+	}
+	return nil, fmt.Errorf("directory %d does not match its hash", dir)
+}
+
+// read also brings the directory's usage up to date.
+func (ld *loader) read(dir format.Stamp, want format.Hash, old triestore.Trie) (dirPatch, error) {
+	switch {
+	case old.Hash() == want:
+		return dirPatch{base: old}, nil
+	case want == format.Hash{}:
+		ld.setUsage(dir, dirUsage{})
+		return dirPatch{}, nil
+	case old != triestore.Trie{}:
+		items, stored, err := ld.ledger.readChanges(dir, ld.since, ld.size)
+		if !errors.Is(err, errFullLayer) {
+			return dirPatch{old, items}, cmp.Or(err, ld.addUsage(dir, old, items, stored))
+		}
+	}
+	s, err := ld.ledger.readDir(dir, ld.size)
+	ld.setUsage(dir, s.dirUsage)
+	return dirPatch{items: s.items}, err
+}
+
+func (ld *loader) setUsage(dir format.Stamp, u dirUsage) {
 	ld.mu.Lock()
-	ld.ledger.dirUsages[dir] = s.dirUsage
+	defer ld.mu.Unlock()
+	ld.ledger.dirUsages.update(dirUsages{dir: u})
+}
+
+func (ld *loader) addUsage(dir format.Stamp, old triestore.Trie, items []dirItem, stored int) error {
+	ld.mu.Lock()
+	u := ld.ledger.dirUsages[dir]
 	ld.mu.Unlock()
-	leaves := leavesOf(room, s.items, nil)
+	u.stored += stored
+	var record []byte
+	for _, item := range items {
+		before, err := ld.ledger.tries.Find(old, item.tag)
+		if err != nil {
+			return err
+		}
+		if before.Found {
+			record = appendRecord(record[:0], &before)
+			u.live -= itemBytes(record)
+		}
+		if len(item.record) > 0 {
+			u.live += itemBytes(item.record)
+		}
+	}
+	ld.setUsage(dir, u)
+	return nil
+}
+
+// changes returns those that some items make, once it has inserted the directories among them.
+func (ld *loader) changes(room *merkle.Arena, items []dirItem, old triestore.Trie) (_ []triestore.Change, err error) {
 	var (
+		changes = make([]triestore.Change, len(items))
 		running sync.WaitGroup
 		failed  sync.Mutex
 	)
-	for i, leaf := range leaves {
-		if leaf.Children() == nil {
+	for i, item := range items {
+		c := &changes[i]
+		c.Tag = item.tag
+		if len(item.record) > 0 {
+			c.Leaf = parseRecord(room, item.tag, item.record, nil)
+		}
+		if c.Leaf == nil || !c.Leaf.IsDir() {
 			continue
 		}
 		load := func() {
-			value := new(merkle.Walk).Value(leaf)
-			children, childErr := ld.dir(idOf(value), leaf.Children().Hash())
-			leaves[i] = merkle.Dir(leaf.Tag(), value, children)
+			leaf, childErr := ld.subdir(c.Leaf, old)
+			c.Leaf = leaf
 			failed.Lock()
 			defer failed.Unlock()
 			err = cmp.Or(err, childErr)
@@ -80,12 +207,20 @@ func (ld *loader) dir(dir format.Stamp, want format.Hash) (*merkle.Node, error) 
 			load()
 		}
 	}
-	if running.Wait(); err != nil {
-		return nil, err
-	}
-	n, err := buildDir(room, dir, leaves, 0, want)
+	running.Wait()
+	return changes, err
+}
+
+// subdir returns a directory's leaf, with its children inserted. The image may have it in a parent.
+func (ld *loader) subdir(leaf *merkle.Node, parent triestore.Trie) (*merkle.Node, error) {
+	value := new(merkle.Walk).Value(leaf)
+	old, err := ld.ledger.tries.Find(parent, leaf.Tag())
 	if err != nil {
 		return nil, err
 	}
-	return ld.ledger.tries.Insert(n), nil
+	if idOf(old.Value) != idOf(value) {
+		old = triestore.Leaf{}
+	}
+	children, err := ld.dir(idOf(value), leaf.Children().Hash(), old.Children)
+	return merkle.Dir(leaf.Tag(), value, children), err
 }

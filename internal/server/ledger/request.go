@@ -124,8 +124,6 @@ type Fetch struct {
 	Sources []Source
 	// Pace is called before each step, and before each write. Its error ends the work.
 	Pace Pace
-	// TreeMemory, unless 0, bounds the bytes of the present tree and of the one that old epochs are replayed in.
-	TreeMemory int
 	// Freshen, unless nil, returns once the ledger has applied all that any source had when it was called.
 	Freshen func() error
 }

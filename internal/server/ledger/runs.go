@@ -128,6 +128,9 @@ func (l *Ledger) applyAgain(before, e *Epoch) error {
 	w.Record()
 	defer w.Release()
 	apply, work := l.reapply(before.view(), w, e)
+	if err := w.Err(); err != nil {
+		return err
+	}
 	version := before.version
 	if len(e.Counted) > 0 {
 		version = l.tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry})

@@ -42,12 +42,10 @@ func (r *replica) backfillOnce(ctx context.Context, l *ledger.Ledger) {
 	n := r.node
 	total, _ := n.disk()
 	from := n.fetch(ctx, max(min(total/20, maxBackfillReserve), n.config.backfillReserve), n.shelfSources(), n.peerSources(ctx))
-	from.TreeMemory = n.config.TreeMemory
 	from.Freshen = r.markers.catchUp
 	lackedAny := !l.Lack().IsZero()
 	err := l.Backfill(from, func() { r.retireDamaged(l) })
 	r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC))
-	r.lacksMemory.Store(errors.Is(err, ledger.ErrNoMemory))
 	switch lack := l.Lack(); {
 	case ctx.Err() != nil:
 	case err != nil:
@@ -88,8 +86,6 @@ type HistoryStats struct {
 	Lack ledger.Lack
 	// Lost says that every other node has been asked for that in vain.
 	Lost bool
-	// LacksMemory says that it cannot replay the epochs that it has fetched.
-	LacksMemory bool
 	// Needed says that the node is leaving, and those that stay may still want history that it has.
 	Needed bool
 }
@@ -101,8 +97,6 @@ func (s HistoryStats) trouble() string {
 	switch {
 	case s.Lack.IsZero():
 		return ""
-	case s.LacksMemory:
-		return fmt.Sprintf("it needs memory for twice its tree to replay old history, and leaves that to other nodes (%v)", s.Lack)
 	case s.Fetching():
 		return fmt.Sprintf("it serves, but has yet to fetch old history (%v), so replace no other disk for now", s.Lack)
 	case s.Lost:
@@ -113,7 +107,7 @@ func (s HistoryStats) trouble() string {
 
 func (r *replica) historyStats(l *ledger.Ledger) HistoryStats {
 	n := r.node
-	return HistoryStats{Lack: l.Lack(), Lost: l.Sought(), LacksMemory: r.lacksMemory.Load(), Needed: n.isLeaving() && !n.historyHandedOver.Load()}
+	return HistoryStats{Lack: l.Lack(), Lost: l.Sought(), Needed: n.isLeaving() && !n.historyHandedOver.Load()}
 }
 
 func (n *Node) isLeaving() bool {

@@ -78,6 +78,10 @@ func (n *Node) watch(ctx context.Context) {
 // mend replaces r, whose ledger has shown damage. If no successor can be made, the node opens that ledger
 // again, which checks the present state against its hashes, and goes on with it for the time being.
 func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
+	if errors.Is(cause, ledger.ErrPages) {
+		n.config.Logger.Error("opening the ledger again, to make the tree's pages anew", "error", cause)
+		return n.reopen(r)
+	}
 	r.close()
 	n.config.Logger.Error("making a new ledger in place of the damaged one", "error", cause)
 	mended, err := n.replaceDamaged(ctx, n.shelfFirst)
@@ -127,7 +131,7 @@ func (n *Node) replaceDamaged(ctx context.Context, from func(context.Context) le
 
 // makeSuccessor reports whether there now is one in successorFolder.
 func (n *Node) makeSuccessor(ctx context.Context, target *ledger.Target, from ledger.Fetch) bool {
-	o := ledger.Options{Dir: n.path(successorFolder), Logger: n.config.Logger, Closing: ctx.Done()}
+	o := ledger.Options{Dir: n.path(successorFolder), Logger: n.config.Logger, Closing: ctx.Done(), TreeMemory: n.config.TreeCache}
 	err := os.RemoveAll(o.Dir)
 	if err == nil {
 		err = ledger.Succeed(o, &n.genesis, target, from)

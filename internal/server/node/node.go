@@ -49,6 +49,8 @@ type Config struct {
 	Logger *slog.Logger
 	// TreeMemory is how many bytes the tree may take. The default is that of heap.NodeBudget.
 	TreeMemory int
+	// TreeCache is how many of those it aims to take: the rest of it is read from disk. The default is all.
+	TreeCache int
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
 
@@ -107,6 +109,9 @@ func Start(c Config) (_ *Node, err error) {
 	}()
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.TreeMemory = cmp.Or(c.TreeMemory, heap.NodeBudget().Tree)
+	if c.TreeCache == 0 || c.TreeMemory > 0 && c.TreeCache > c.TreeMemory {
+		c.TreeCache = c.TreeMemory
+	}
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}

@@ -44,9 +44,8 @@ type replica struct {
 	awaitingCheckpoint atomic.Bool           // applying waits for a checkpoint
 	stalled            atomic.Pointer[error] // why that checkpoint has failed, if it has
 
-	catchingUp  atomic.Bool // the ledger is on its way to a target
-	lacksRoom   atomic.Bool // the last attempt to fetch anything has found the disk too full
-	lacksMemory atomic.Bool // the same for replaying old history
+	catchingUp atomic.Bool // the ledger is on its way to a target
+	lacksRoom  atomic.Bool // the last attempt to fetch anything has found the disk too full
 
 	// ledgerInUse is held, shared, by whatever works on the ledger in the background.
 	ledgerInUse sync.RWMutex
@@ -102,6 +101,7 @@ func (r *replica) openLedger() error {
 	n := r.node
 	open := func() (*ledger.Ledger, error) {
 		o := ledger.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true}
+		o.TreeMemory = n.config.TreeCache
 		return ledger.Open(o, &n.genesis)
 	}
 	l, err := open()
@@ -173,7 +173,8 @@ func (r *replica) membersChanged() {
 
 // Propose and Status are the front's view of the log.
 func (r *replica) Propose(item []byte) error {
-	if log := r.log.Load(); log != nil {
+	// A ledger that has halted may have answered the frontend's checks as if a part of the tree were empty.
+	if log := r.log.Load(); log != nil && !r.current.Load().ledger.Halted() {
 		return log.Propose(item)
 	}
 	return raftlog.ErrBusy
@@ -186,7 +187,8 @@ func (r *replica) Status() frontend.LogStatus {
 	}
 	s := log.Status()
 	status := frontend.LogStatus{Ready: s.Ready, Leader: s.HasLeader && s.Leader == r.node.self, Voter: s.Voter}
-	if r.stalled.Load() != nil || r.awaitingCheckpoint.Load() && r.node.blocks.Stats().Full {
+	isStuck := r.stalled.Load() != nil || r.current.Load().ledger.Halted()
+	if isStuck || r.awaitingCheckpoint.Load() && r.node.blocks.Stats().Full {
 		status.Ready = false // so that its clients go elsewhere
 	}
 	if s.HasLeader {
@@ -203,7 +205,7 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	var carried [][]byte
 	for _, data := range encoded {
 		if len(data) == len(marker{}) {
-			defer r.markers.end(marker(data), nil)
+			defer func() { r.markers.end(marker(data), b.ledger.Err()) }()
 			continue
 		}
 		var item ledger.Item
@@ -258,6 +260,9 @@ func (r *replica) awaitCheckpoint(l *ledger.Ledger) {
 
 func (r *replica) digest() []byte {
 	l := r.current.Load().ledger
+	if l.Halted() { // so it has passed over entries
+		return nil
+	}
 	head := l.Head(l.Tip().Size())
 	return codec.Encode(&head)
 }

@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/triestore"
+	"forkguard.dev/forkguard/internal/sys/heap"
+)
+
+// A tree that outgrows its memory is flushed, at a checkpoint, to a file of pages. That file is only
+// a copy of what the layers hold: it is never given to anyone, and is made again if it is lost.
+
+// ErrPages is wrapped by the failure of a ledger that could not read that file. It has stopped
+// applying, and nothing else is wrong with it: opening it again makes a new file.
+var ErrPages = triestore.ErrUnreadable
+
+// These name the files of the present tree, and of one in which old epochs are replayed.
+const presentTree, pastTree = "tree", "past-tree"
+
+func (o Options) paging(name string) triestore.Paging {
+	const withoutBudget = 4 << 30
+	memory := cmp.Or(o.TreeMemory, heap.NodeBudget().Tree, withoutBudget)
+	if name == pastTree {
+		memory /= 4
+	}
+	return triestore.Paging{FS: o.disk(), Path: o.disk().PathJoin(o.Dir, name), Memory: memory}
+}
+
+// An imageNote goes with the image of a checkpoint's tree.
+type imageNote struct {
+	size   uint64
+	usages dirUsages
+}
+
+func (n *imageNote) Code(c *codec.Coder) {
+	type row struct {
+		dir          format.Stamp
+		live, stored uint64
+	}
+	rows := make([]row, 0, len(n.usages))
+	for dir, u := range n.usages {
+		rows = append(rows, row{dir, uint64(u.live), uint64(u.stored)})
+	}
+	codec.Uint(c, &n.size)
+	codec.Each(c, &rows, 1<<30, func(c *codec.Coder, r *row) {
+		codec.Uint(c, &r.dir)
+		codec.Uint(c, &r.live)
+		codec.Uint(c, &r.stored)
+		if c.Reading() {
+			n.usages[r.dir] = dirUsage{int(r.live), int(r.stored)}
+		}
+	})
+}
+
+// A flusher writes one flush at a time, in the background.
+type flusher struct {
+	due      atomic.Pointer[dueFlush] // one that has begun, and is not being written
+	hurry    atomic.Bool              // the next one is wanted already
+	stopping atomic.Bool
+	running  sync.WaitGroup
+}
+
+type dueFlush struct {
+	*triestore.Flush
+	note []byte // nil until a checkpoint has been written
+}
+
+// freezeTree begins a flush of the tip's tree, if one is wanted. Nothing may be applied meanwhile.
+func (l *Ledger) freezeTree() {
+	if !l.tries.WantsFlush() {
+		return
+	}
+	flush := l.tries.Freeze()
+	l.flusher.hurry.Store(flush == nil)
+	if flush != nil {
+		l.flusher.due.Store(&dueFlush{Flush: flush})
+	}
+}
+
+// flushTree follows each checkpoint, and has the flush written that began with it, or that has failed.
+func (l *Ledger) flushTree(size uint64) {
+	l.dirCount.Store(int64(len(l.dirUsages)))
+	due := l.flusher.due.Swap(nil)
+	if due == nil {
+		return
+	}
+	if due.note == nil {
+		due.note = codec.Encode(&imageNote{size, l.dirUsages})
+	}
+	l.flusher.running.Go(func() {
+		err := due.Write(due.note, l.flusher.pace())
+		if err != nil && !errors.Is(err, errClosing) {
+			cmp.Or(l.options.Logger, slog.Default()).Error("cannot move the tree out of memory", "error", err)
+			l.flusher.due.Store(due)
+		}
+	})
+}
+
+var errClosing = errors.New("the ledger is closing")
+
+// pace leaves the disk to others half of the time.
+func (f *flusher) pace() func() error {
+	const longestRest = 20 * time.Millisecond
+	resumed := time.Now()
+	return func() error {
+		if f.stopping.Load() {
+			return errClosing
+		}
+		if !f.hurry.Load() {
+			time.Sleep(min(time.Since(resumed), longestRest))
+		}
+		resumed = time.Now()
+		return nil
+	}
+}
+
+func (l *Ledger) closeTree() error {
+	l.flusher.stopping.Store(true)
+	l.flusher.running.Wait()
+	return l.tries.Close()
+}
+
+// dropTree is closeTree for one that will not be opened again.
+func (l *Ledger) dropTree(name string) error {
+	files := l.options.paging(name)
+	return errors.Join(l.closeTree(), files.Remove())
+}
+
+// treeBytes returns the memory that the tree takes. Only the goroutine that applies may call it.
+func (l *Ledger) treeBytes() int {
+	const usageBytes = 64 // in a map, and in a note
+	return l.tries.Used() + usageBytes*int(l.dirCount.Load())
+}
+
+// Halted reports whether the ledger has stopped applying entries: see ErrPages.
+func (l *Ledger) Halted() bool { return l.tries.Err() != nil }
+
+// PageStats describes the part of the tree that is on disk.
+func (l *Ledger) PageStats() triestore.PageStats { return l.tries.PageStats() }
+
+// Prefetch reads from disk what admitting a structure will look at, so that nobody does that under a lock.
+func (l *Ledger) Prefetch(s *format.Structure) {
+	if l.PageStats().Bytes == 0 {
+		return
+	}
+	tip := l.Tip()
+	tip.Device(s.Device)
+	tip.BlockingHolds(s)
+	tip.LinkedNames(s)
+	tip.Releases(s)
+}
