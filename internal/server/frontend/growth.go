@@ -6,8 +6,8 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-// A node holds the whole tree in memory, so a user who only adds to it would in the
-// end kill every node, and keep each from starting again. So the tree has a limit, at
+// A node that cannot write its tree's pages keeps all changes in memory, so a user who only adds
+// would in the end kill it, and keep it from starting again. So the tree's memory has a limit, at
 // which updates that could enlarge it are void, as on a full disk. The last part
 // before the limit is rationed, so that whoever filled the rest is stopped first.
 const (

@@ -25,8 +25,9 @@ import (
 )
 
 var (
-	benchFiles = flag.Int("files", 200_000, "in the benchmark's tree")
-	benchSkew  = flag.Float64("skew", 6.6, "1 makes all files equally likely to be used")
+	benchFiles  = flag.Int("files", 200_000, "in the benchmark's tree")
+	benchSkew   = flag.Float64("skew", 6.6, "1 makes all files equally likely to be used")
+	benchMemory = flag.Int("tree-memory", 0, "bytes of memory for the benchmark's tree")
 	// -keep spares the next run filling the ledger; the time saved was not measured. It is off because it leaves a
 	// large folder, and each run then starts where the last one ended. Give it for repeated runs on millions of
 	// files. See journal/layers-on-disk.md.
@@ -90,7 +91,10 @@ func write(path format.Path) format.Change {
 }
 
 func (s *estate) entry(changes ...format.Change) ledger.Entry {
-	d := rand.IntN(benchDevices)
+	return s.entryOf(rand.IntN(benchDevices), changes...)
+}
+
+func (s *estate) entryOf(d int, changes ...format.Change) ledger.Entry {
 	s.count[d]++
 	u := fx.Update(s.Tip().State.Policy, changes...)
 	u.Device, u.Counter, u.Prev, u.Update.Time = format.DeviceID(d), s.count[d], s.last[d], time.Now().UnixNano()
@@ -125,11 +129,18 @@ func (s *estate) fill() {
 	for _, dir := range s.dirs {
 		s.apply(s.entry(format.Change{Action: format.MakeDir, Path: dir, Name: noise(17 + rand.IntN(4)/3*16)}))
 	}
+	var pruning sync.WaitGroup
+	defer pruning.Wait()
 	var changes []format.Change
 	for file := range *benchFiles {
 		if changes = append(changes, write(s.path(file))); len(changes) == 1000 || file == *benchFiles-1 {
-			s.apply(s.entry(changes...))
+			s.apply(s.entryOf(0, changes...)) // each device's last ones never expire
 			changes = nil
+		}
+		if file%2_000_000 == 1_999_999 { // or the epochs would take more disk than the tree
+			s.index++
+			s.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: s.Saved()}}})
+			pruning.Go(func() { s.Prune(nothing) })
 		}
 	}
 }
@@ -168,7 +179,7 @@ func sample(name string) float64 {
 }
 
 func openEstate(b *testing.B) *estate {
-	s, o := new(estate), ledger.Options{Dir: cmp.Or(*benchDir, b.TempDir())}
+	s, o := new(estate), ledger.Options{Dir: cmp.Or(*benchDir, b.TempDir()), TreeMemory: *benchMemory}
 	s.plan()
 	genesis, start := &fx.NewTeam(make([]format.UserID, benchDevices)...).Genesis, time.Now()
 	s.Ledger = fx.Must(ledger.Open(o, genesis))

@@ -95,9 +95,12 @@ func (l *Ledger) flushTree(size uint64) {
 		due.note = codec.Encode(&imageNote{size, l.dirUsages})
 	}
 	l.flusher.running.Go(func() {
+		logger, began := cmp.Or(l.options.Logger, slog.Default()), time.Now()
 		err := due.Write(due.note, l.flusher.pace())
-		if err != nil && !errors.Is(err, errClosing) {
-			cmp.Or(l.options.Logger, slog.Default()).Error("cannot move the tree out of memory", "error", err)
+		if err == nil {
+			logger.Debug("flushed the tree", "took", time.Since(began))
+		} else if !errors.Is(err, errClosing) {
+			logger.Error("cannot move the tree out of memory", "error", err)
 			l.flusher.due.Store(due)
 		}
 	})
@@ -146,11 +149,17 @@ func (l *Ledger) Halted() bool { return l.tries.Err() != nil }
 func (l *Ledger) PageStats() triestore.PageStats { return l.tries.PageStats() }
 
 // Prefetch reads from disk what admitting a structure will look at, so that nobody does that under a lock.
+// It does not wait for what only applying it will need.
 func (l *Ledger) Prefetch(s *format.Structure) {
 	if l.PageStats().Bytes == 0 {
 		return
 	}
 	tip := l.Tip()
+	paths := make([]format.Path, len(s.Update.Changes))
+	for i := range paths {
+		paths[i] = s.Update.Changes[i].Path
+	}
+	tip.version.Warm(filesRoot, paths)
 	tip.Device(s.Device)
 	tip.BlockingHolds(s)
 	tip.LinkedNames(s)

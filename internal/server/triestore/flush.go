@@ -96,6 +96,8 @@ func (fl *Flush) Write(note []byte, pace func() error) error {
 		unsynced = 0
 		return cmp.Or(f.pages.file.SyncData(), pace())
 	}
+	changed := fl.changedPages()
+	w.ahead = readAhead{file: f.pages, pages: changed}
 	next := image{layout: imageLayout, note: note}
 	for i, root := range fl.roots {
 		next.roots[i] = Trie{root.hash, w.write(root)}
@@ -103,6 +105,7 @@ func (fl *Flush) Write(note []byte, pace func() error) error {
 	w.writeRun()
 	next.blocks = union(f.image.blocks, w.written)
 	var dropped []pageID
+	w.ahead = readAhead{file: f.pages, pages: changed}
 	for i := range f.image.roots {
 		w.eachUnlinked(&f.image.roots[i], func(id pageID, blocks int) {
 			next.blocks.remove(id.block(), blocks)
@@ -126,7 +129,11 @@ func (fl *Flush) Write(note []byte, pace func() error) error {
 // eachUnlinked visits the pages of an old trie that the copies do not lead to.
 func (w *pageWriter) eachUnlinked(t *Trie, visit func(id pageID, blocks int)) {
 	if t.ref.isPageRoot() {
-		if w.err != nil || w.linked.has(t.ref.page().block()) || w.record(t.ref, &t.hash) == nil {
+		if w.err != nil || w.linked.has(t.ref.page().block()) {
+			return
+		}
+		w.ahead.reach(t.ref.page())
+		if w.record(t.ref, &t.hash) == nil {
 			return
 		}
 		visit(t.ref.page(), blocksFor(len(w.page)))

@@ -12,6 +12,7 @@ import (
 // trie holds whole, and copies what the trie still holds of the others.
 type pageWriter struct {
 	reader
+	ahead   readAhead
 	taken   blockSet // those that it must not write to
 	written blockSet
 	linked  blockSet // the first blocks of the pages that it has linked to, and not written
@@ -59,6 +60,9 @@ func (w *pageWriter) copy(r ref, h *format.Hash) (*piece, ref) {
 	}
 	if r == 0 || w.err != nil {
 		return nil, 0
+	}
+	if r.isPaged() {
+		w.ahead.reach(r.page())
 	}
 	record := w.record(r, h)
 	if record == nil {

@@ -20,16 +20,17 @@ const (
 	prefetchers = 32
 )
 
-// Warm reads the records along some paths of the newest version, and changes
+// Warm reads the records along some paths, and changes
 // nothing. A walk misses the cache at one level after another; taking a step on
 // each of many paths in turn lets the processor wait for them all at once. The
 // result means nothing: it keeps the compiler from dropping the reads.
 //
 // It does the same for the disk, but does not wait for that.
 func (v *Version) Warm(root int, paths []format.Path) (touched byte) {
-	if v.Roots[root] == nil || len(paths) < 2 {
+	if v.Roots[root] == nil || !v.pin() {
 		return 0
 	}
+	defer v.End()
 	var room [probes]probe
 	var cold []probe
 	top := &v.tops[root]

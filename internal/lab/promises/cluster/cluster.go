@@ -52,6 +52,9 @@ func (c *cluster) newNode() *node {
 	if zone := c.zoneOf(n); zone != "" {
 		n.name += "/" + zone
 	}
+	if c.profile.treeCache > 0 {
+		n.limitTree(c.profile.treeCache)
+	}
 	if c.profile.ownDisks {
 		n.mountOwnDisk()
 	}

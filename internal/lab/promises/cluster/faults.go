@@ -53,6 +53,7 @@ var scenarios = map[string]scenario{
 	"power-and-disk":   (*conductor).losePowerAndDisk,
 	"hung-disk":        (*conductor).hangDisk,
 	"failing-disk":     (*conductor).failDisk,
+	"damage-pages":     (*conductor).damagePages,
 	"damage":           (*conductor).damageDisk,
 	"put-trees":        (*conductor).publishTrees,
 	"restore":          (*conductor).restoreCarefully,

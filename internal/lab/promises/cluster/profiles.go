@@ -17,6 +17,7 @@ type profile struct {
 	pace               float64
 	crowd              int
 	retention          time.Duration // the default of 30 days, if zero
+	treeCache          int           // bytes of memory for each node's tree, unless 0
 	fullJoin           bool          // every node is started with the present list of nodes
 	ownDisks           bool          // each node has a file system of its own, which can be filled
 	loopDisks          bool          // each node has an ext4 of its own, which can lose power or hang
@@ -57,7 +58,9 @@ var profiles = map[string]profile{
 	"full":       {nodes: 3, scenarios: []string{"fill-disks"}, pace: 1, ownDisks: true},
 	"power": {nodes: 3, scenarios: []string{"power-loss", "power-loss", "power-and-disk", "hung-disk", "failing-disk", "failing-disk"},
 		harass: true, pace: 1, loopDisks: true},
-	"damage":   {nodes: 3, scenarios: []string{"damage"}, harass: true, pace: 1},
+	"damage": {nodes: 3, scenarios: []string{"damage"}, harass: true, pace: 1},
+	"cold": {nodes: 3, scenarios: slices.Concat(everyday, []string{"damage", "damage-pages", "damage-pages", "damage-pages"}),
+		harass: true, pace: 1, treeCache: 16 << 10},
 	"commands": {nodes: 3, scenarios: []string{"put-trees", "restore", "revoke"}, harass: true, pace: 1},
 	"malice":   {nodes: 3, scenarios: []string{"trick"}, pace: 1},
 	"holders":  {nodes: 3, scenarios: []string{"take-over", "late-save", "late-save"}, pace: 1},
