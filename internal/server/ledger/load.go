@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -57,6 +58,7 @@ func (l *Ledger) loadTree(h *format.Header, name string) (*triestore.Version, er
 		return nil, err
 	}
 	isLoaded.Store(true)
+	l.flusher.began = time.Now()
 	l.freezeTree()
 	l.flushTree(h.Number + 1)
 	return v, nil

@@ -65,6 +65,7 @@ type flusher struct {
 	hurry    atomic.Bool              // the next one is wanted already
 	stopping atomic.Bool
 	running  sync.WaitGroup
+	began    time.Time // the last one, or the ledger
 }
 
 type dueFlush struct {
@@ -72,14 +73,20 @@ type dueFlush struct {
 	note []byte // nil until a checkpoint has been written
 }
 
+// maxImageAge is for a tree that has pages. A start reads all of a directory that has moved since the image, however large.
+const maxImageAge = 5 * time.Minute
+
 // freezeTree begins a flush of the tip's tree, if one is wanted. Nothing may be applied meanwhile.
 func (l *Ledger) freezeTree() {
-	if !l.tries.WantsFlush() {
+	isFull := l.tries.WantsFlush()
+	isOld := l.PageStats().Bytes > 0 && time.Since(l.flusher.began) > maxImageAge
+	if !isFull && !isOld {
 		return
 	}
 	flush := l.tries.Freeze()
-	l.flusher.hurry.Store(flush == nil)
+	l.flusher.hurry.Store(isFull && flush == nil)
 	if flush != nil {
+		l.flusher.began = time.Now()
 		l.flusher.due.Store(&dueFlush{Flush: flush})
 	}
 }
@@ -161,7 +168,10 @@ func (l *Ledger) Prefetch(s *format.Structure) {
 	}
 	tip.version.Warm(filesRoot, paths)
 	tip.Device(s.Device)
-	tip.BlockingHolds(s)
-	tip.LinkedNames(s)
-	tip.Releases(s)
+	if tip.Header.Holders > 0 {
+		tip.BlockingHolds(s)
+	}
+	if s.Renewal != nil {
+		tip.Releases(s)
+	}
 }
