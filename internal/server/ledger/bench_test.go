@@ -116,12 +116,31 @@ func (s *estate) epoch(updates int) (entries []ledger.Entry) {
 }
 
 func (s *estate) apply(entries ...ledger.Entry) {
+	if status := s.try(entries...); status != format.OK {
+		panic(status)
+	}
+}
+
+// try returns the first entry's status.
+func (s *estate) try(entries ...ledger.Entry) format.Status {
 	s.index++
-	if e := s.Apply(s.index, []ledger.Item{{Entries: entries}})[0]; len(e.Counted) != len(entries) || e.Counted[0].Result.Status != format.OK {
-		panic("an update failed")
+	e := s.Apply(s.index, []ledger.Item{{Entries: entries}})[0]
+	if len(e.Counted) != len(entries) {
+		panic("an update has no place")
 	}
 	if s.Backlog() > 400_000 {
 		s.Checkpoint(nothing)
+	}
+	return e.Counted[0].Result.Status
+}
+
+// load uses one device, since the last updates of each never expire.
+func (s *estate) load(changes []format.Change) {
+	if status := s.try(s.entryOf(0, changes...)); status == format.TooLarge {
+		s.load(changes[:len(changes)/2])
+		s.load(changes[len(changes)/2:])
+	} else if status != format.OK {
+		panic(status)
 	}
 }
 
@@ -134,7 +153,7 @@ func (s *estate) fill() {
 	var changes []format.Change
 	for file := range *benchFiles {
 		if changes = append(changes, write(s.path(file))); len(changes) == 1000 || file == *benchFiles-1 {
-			s.apply(s.entryOf(0, changes...)) // each device's last ones never expire
+			s.load(changes)
 			changes = nil
 		}
 		if file%2_000_000 == 1_999_999 { // or the epochs would take more disk than the tree
