@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -148,7 +150,8 @@ func (s *estate) fill() {
 	for _, dir := range s.dirs {
 		s.apply(s.entry(format.Change{Action: format.MakeDir, Path: dir, Name: noise(17 + rand.IntN(4)/3*16)}))
 	}
-	var pruning sync.WaitGroup
+	var pruning errgroup.Group
+	pruning.SetLimit(1)
 	defer pruning.Wait()
 	var changes []format.Change
 	for file := range *benchFiles {
@@ -159,7 +162,7 @@ func (s *estate) fill() {
 		if file%2_000_000 == 1_999_999 { // or the epochs would take more disk than the tree
 			s.index++
 			s.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: s.Saved()}}})
-			pruning.Go(func() { s.Prune(nothing) })
+			pruning.TryGo(func() error { _, err := s.Prune(nothing); return err })
 		}
 	}
 }
