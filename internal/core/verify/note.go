@@ -115,11 +115,12 @@ func (c *Client) Note(fs format.Hash) *Note {
 // wholeNote returns the body of the client's note, with a window of any size.
 func (c *Client) wholeNote(fs format.Hash) *Note {
 	n := c.headNote(fs)
-	n.Sealed = c.Sealed()
+	n.Sealed = c.Sealed() && c.Job == nil // no vector counts a job's seals
 	n.Device = c.Device
 	n.Copy = c.Copy
 	n.Copies = c.tableOfNote()
-	if n.Head.Header.Pinning {
+	hasWindow := c.Window.End() >= c.Size() // a job has none before its first reply
+	if n.Head.Header.Pinning && hasWindow {
 		n.Receipt = c.Receipt
 		n.Window = &Window{Before: c.Window.Before, Header: c.Window.Header, Tally: c.Window.Tally, Summaries: c.Window.Summaries}
 		if n.Head.Generation > 0 {
@@ -236,6 +237,9 @@ func (c *Client) findEvidence(mine, theirs *Note) (e *Evidence, isMutual bool) {
 	if x := findPinConflict(mine, theirs); x != nil {
 		return &Evidence{PinConflict: x}, x.Window.fitsNote()
 	}
+	if x := findSeenConflict(mine, theirs); x != nil {
+		return &Evidence{SeenConflict: x}, true
+	}
 	if x := cmp.Or(c.findPolicyConflict(theirs), c.findRosterConflict(theirs)); x != nil {
 		return &Evidence{HeadConflict: x}, false
 	}
@@ -281,7 +285,9 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	// A seal was ordered only after a check that all its device had finished lies on the same history.
 	bySeals := holdsSeals(mine, theirs) || holdsSeals(theirs, mine)
 	byPins := mine.holdsReceipt(theirs) || theirs.holdsReceipt(mine)
-	if !isLater && (bySeals || byPins) {
+	// A window that was left out may rule out this client's receipt, and its author would then be told Forked.
+	isWhole := !note.omitsWindow()
+	if !isLater && isWhole && (bySeals || byPins) {
 		return Consistent, nil
 	}
 	return Unproven, nil

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/secret"
+)
+
+// These mean that a job must not report success: see [Client.Confirm]. Each is also an [ErrNoAnswer].
+var (
+	ErrNotCountersigned = device.ErrNotCountersigned
+	ErrNotSealed        = device.ErrNotSealed
+)
+
+// Confirm returns once a job may report that all it has done so far has succeeded: when colleagues' devices have
+// countersigned or, under an unattended token, its own seal is acknowledged. For a device it does nothing.
+func (c *Client) Confirm(ctx context.Context) error { return c.device.Confirm(ctx) }
+
+// NewJob returns the home, inside dir, of a job that works under a token, and makes it if it is not there.
+// It asks no server. Logs show the name that the job had then.
+//
+// A job is opened like any device. It has succeeded only once [Client.Confirm] or [Client.Close] has.
+func NewJob(dir, token, name string) (string, error) {
+	t, err := parseToken(token)
+	if err != nil {
+		return "", fail("read", "token", err)
+	}
+	if !format.IsTokenName(name) {
+		return "", fail("create", "job", because(ErrInvalid, "a job's name is up to %d bytes of printable text", format.MaxTokenName))
+	}
+	dir = filepath.Join(dir, "jobs", t.grant.ID().String())
+	key := format.NewPrivateKey(secret.New())
+	identity := Request{User: "job", Device: "job", key: key.Public()}
+	settings := &home.Settings{Identity: codec.Encode(codec.Func(identity.identity)), Token: armor("token", t.Code), Job: name}
+	t.invite.pin(settings)
+	err = home.Dir(dir).Create(key, nil, settings)
+	if errors.Is(err, os.ErrExist) {
+		err = nil
+	}
+	return dir, fail("create", "job", err)
+}
+
+// credential returns the token of a job's home, and its word on the job's key. Both are nil for a device.
+func credential(s *home.Settings, key format.PrivateKey) (*token, *format.Job, error) {
+	if s.Token == "" {
+		return nil, nil, nil
+	}
+	t, err := parseToken(s.Token)
+	if err != nil {
+		return nil, nil, ErrBrokenHome
+	}
+	job := &format.Job{Token: t.grant, Name: s.Job, Key: key.Public()}
+	job.Signature = t.key().Sign(job.Claim(t.invite.FS))
+	return t, job, nil
+}
+
+// WayThrough returns the names in a directory that lead to those of a job's token, if the
+// job can only pass through it. Otherwise, and for a device, it returns none.
+func (c *Client) WayThrough(dir string) (way []string) {
+	names, err := split(dir)
+	if err != nil || c.keys.token == nil {
+		return nil
+	}
+	for _, covered := range c.keys.token.dirs {
+		own, _ := split(covered)
+		shared := min(len(own), len(names))
+		switch {
+		case !slices.Equal(own[:shared], names[:shared]):
+		case shared == len(own):
+			return nil
+		case !slices.Contains(way, own[shared]):
+			way = append(way, own[shared])
+		}
+	}
+	return way
+}
+
+// start returns the head from which the jobs of a token start, unless that is nil.
+func (t *token) start() format.Checkpoint {
+	if t == nil {
+		return format.Checkpoint{}
+	}
+	return t.head
+}
+
+func (t *token) isReadOnly() bool { return t != nil && t.grant.ReadOnly }
+
+// knownTags returns those of the first names of a path, if it leads to one of the token's directories or through one.
+func (t *token) knownTags(names []string) (format.Path, error) {
+	if t == nil {
+		return nil, nil
+	}
+	for i, dir := range t.dirs {
+		own, _ := split(dir)
+		shared := min(len(own), len(names))
+		if slices.Equal(own[:shared], names[:shared]) {
+			return t.grant.Dirs[i][:shared], nil
+		}
+	}
+	return nil, because(ErrPermission, "permission denied: the token covers only %s", strings.Join(t.dirs, ", "))
+}
+
+// zoneOnTheWay is zone, but for a job that only passes through a zone and so lacks its keys. It then returns
+// those of the token's first directory, under which nothing there can be decrypted, and nothing may be encrypted.
+func (k *keyring) zoneOnTheWay(ctx context.Context, p *state.Policy, rule *format.Rule) (zone *secret.Zone, isStandIn bool, err error) {
+	isStandIn = k.token != nil && !needsZone(p, &k.token.grant, rule)
+	if isStandIn {
+		rule = p.Zone(k.token.grant.Dirs[0])
+	}
+	zone, err = k.zone(ctx, p, rule)
+	return zone, isStandIn, err
+}
+
+// checkWrite returns why a token, unless it is nil, does not allow a change to the entry at a path.
+func (t *token) checkWrite(p *state.Policy, path format.Path) error {
+	switch {
+	case t == nil:
+	case t.grant.ReadOnly:
+		return device.ErrReadOnlyToken
+	case !t.grant.Covers(path) || p.Rule(path[:max(0, len(path)-1)]).Chain > 0:
+		return device.ErrOutsideToken
+	}
+	return nil
+}
