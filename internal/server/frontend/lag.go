@@ -112,6 +112,7 @@ type backpressure struct {
 	replayingUntil time.Time // until then, some device is taken to be replaying
 	slowest        Lag
 	slowestUntil   time.Time
+	solitude       solitude
 
 	// What each user has added to the history in this second, in time at the full ration.
 	added      map[format.UserID]time.Duration

@@ -269,6 +269,9 @@ func (s *session) awaitUnsent(size int) error {
 // front's mutex is held.
 func (f *Frontend) chargeTime(took map[format.UserID]time.Duration, now time.Time) {
 	for user, d := range took {
+		if f.hasSolitaryDevice(now) {
+			d /= applyShare
+		}
 		f.limitsOf(user).charge(d, now)
 	}
 }

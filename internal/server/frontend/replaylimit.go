@@ -37,6 +37,7 @@ const (
 
 // chargeReplay takes an epoch's structures out of their users' buckets. The front's mutex is held.
 func (f *Frontend) chargeReplay(e *ledger.Epoch, now time.Time) {
+	f.solitude.note(e.Pinned, now)
 	if now.Sub(f.lastReady) > unreadyFor {
 		return // a node that catches up applies epochs faster than they were made
 	}
@@ -47,6 +48,9 @@ func (f *Frontend) chargeReplay(e *ledger.Epoch, now time.Time) {
 		share := f.limitsOf(user)
 		took := replayTime(bytes, e.Costs[i])
 		f.added[user] += took
+		if e.Counted[i].Structure.Device == f.solitude.device && f.hasSolitaryDevice(now) {
+			took /= solitaryRations
+		}
 		used := max(share.refilledAt.Sub(now), 0) + time.Duration(slowdown*float64(took))
 		share.refilledAt = now.Add(min(used, replayBurst+maxReplayDebt))
 	}
