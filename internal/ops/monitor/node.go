@@ -50,6 +50,7 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 		{"unapplied_entries", float64(order.Commit - min(order.Applied, order.Commit)), "Entries committed and not yet applied."},
 		{"epochs", float64(front.Size), "Epochs in the history."},
 		{"horizon", float64(front.Horizon), "The oldest epoch that is kept, snapshots aside."},
+		{"pruned_epochs", float64(s.History.Pruned), "Epochs that have left the ledger, since they are cold or have expired."},
 		{"tree_memory_bytes", float64(front.TreeBytes), "Memory that the tree takes, with a full cache of its pages."},
 		{"tree_paged_bytes", float64(front.TreePages.Bytes), "Pages of the tree on disk."},
 		{"tree_page_reads_total", float64(front.TreePages.Reads), "Pages of the tree that were not in memory when they were needed."},

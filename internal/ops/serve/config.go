@@ -37,6 +37,8 @@ type Config struct {
 	Monitor   string `toml:"monitor"`
 	LogFormat string `toml:"log_format"`
 	LogLevel  string `toml:"log_level"`
+	// WarmHistory is how long history stays on every node, before it moves to the block store.
+	WarmHistory string `toml:"warm_history"`
 	// TreeCacheBytes holds the tree to less memory than its part of the node's budget. It gains only memory, and
 	// is off because what does not fit is read from disk. Set it on a machine that the node
 	// shares, and has no control group on. See journal/paging-the-tree.md.
@@ -70,6 +72,7 @@ zone = %q
 # monitor = "127.0.0.1:7401"  # serves /metrics, /healthz and /readyz
 # log_format = "text"         # or "json"
 # log_level = "info"          # or "debug", "warn", "error"
+# warm_history = "5m"         # how long every node keeps history, before only three do
 # tree_cache_bytes = 0        # memory for the tree, if it is to have less than its part
 
 # To keep blocks in an object store, the same on all nodes. The keys come from
@@ -157,6 +160,7 @@ func (c *Config) Override(given Config) {
 	c.Monitor = cmp.Or(given.Monitor, c.Monitor)
 	c.LogFormat = cmp.Or(given.LogFormat, c.LogFormat)
 	c.LogLevel = cmp.Or(given.LogLevel, c.LogLevel)
+	c.WarmHistory = cmp.Or(given.WarmHistory, c.WarmHistory)
 	if given.Join != nil {
 		c.Join = given.Join
 	}

@@ -84,6 +84,8 @@ func (r *replica) retireDamaged(l *ledger.Ledger) {
 // HistoryStats say what a node lacks of the history that is retained.
 type HistoryStats struct {
 	Lack ledger.Lack
+	// Pruned is the size up to which the ledger has been rid of cold and expired history since it was opened.
+	Pruned uint64
 	// Lost says that every other node has been asked for that in vain.
 	Lost bool
 	// Needed says that the node is leaving, and those that stay may still want history that it has.
@@ -107,7 +109,7 @@ func (s HistoryStats) trouble() string {
 
 func (r *replica) historyStats(l *ledger.Ledger) HistoryStats {
 	n := r.node
-	return HistoryStats{Lack: l.Lack(), Lost: l.Sought(), Needed: n.isLeaving() && !n.historyHandedOver.Load()}
+	return HistoryStats{Lack: l.Lack(), Pruned: l.PrunedTo(), Lost: l.Sought(), Needed: n.isLeaving() && !n.historyHandedOver.Load()}
 }
 
 func (n *Node) isLeaving() bool {
