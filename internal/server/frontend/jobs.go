@@ -68,10 +68,11 @@ func (f *Frontend) admitJob(conn *wire.Conn) (*Caller, error) {
 func (f *Frontend) tryAdmitJob(conn *wire.Conn, job *format.Job) (*Caller, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.Closed() {
+	err := f.tip.CheckToken(&job.Token, f.calendar())
+	if f.Closed() || f.Ledger.Halted() {
 		return nil, errNotReady
 	}
-	if err := f.tip.CheckToken(&job.Token, f.calendar()); err != nil {
+	if err != nil {
 		return nil, wire.Refusal(err.Error())
 	}
 	user := f.tip.State.Policy.Devices[job.Token.Maker].User

@@ -62,7 +62,7 @@ var profiles = map[string]profile{
 	"power": {nodes: 3, scenarios: []string{"power-loss", "power-loss", "power-and-disk", "hung-disk", "failing-disk", "failing-disk"},
 		harass: true, pace: 1, loopDisks: true},
 	"damage": {nodes: 3, scenarios: []string{"damage"}, harass: true, pace: 1},
-	"cold": {nodes: 3, scenarios: slices.Concat(everyday, []string{"damage", "damage-pages", "damage-pages", "damage-pages"}),
+	"paged": {nodes: 3, scenarios: slices.Concat(everyday, []string{"damage", "damage-pages", "damage-pages", "damage-pages"}),
 		harass: true, pace: 1, treeCache: 16 << 10},
 	"commands": {nodes: 3, scenarios: []string{"put-trees", "restore", "revoke"}, harass: true, pace: 1},
 	"malice":   {nodes: 3, scenarios: []string{"trick"}, pace: 1},
