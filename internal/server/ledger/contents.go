@@ -47,6 +47,7 @@ func (l *Ledger) visitFiles(checkpoints []uint64, scratchFrom uint64, pace func(
 // PresentContents visits every file in the last checkpoint. pace is called for
 // each record that it looks at.
 func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
+	visit = l.unlessPurged(visit)
 	return l.visitFiles([]uint64{l.Saved()}, 0, pace, visit)
 }
 
@@ -54,6 +55,7 @@ func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
 // run beside Prune. It fails with ErrWanted if the ledger cannot name them all.
 // Of the scratch files, it visits those of the states from the last checkpoint at or before scratchFrom on.
 func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFunc) error {
+	visit = l.unlessPurged(visit)
 	if err := l.checkNamesAllFiles(); err != nil {
 		return err
 	}
@@ -106,6 +108,7 @@ func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
 
 // ServedContentsThrough is ServedContents for a caller that has its own way to read blocks.
 func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit ContentFunc) error {
+	visit = l.unlessPurged(visit)
 	saved := l.Saved()
 	if l.Tip().State.Policy.HadScratch() {
 		if err := l.visitFiles([]uint64{saved}, 0, pace, visit); err != nil {
