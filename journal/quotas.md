@@ -22,7 +22,7 @@ Any state gives the same difference, so nobody stops writing. That also lets a q
 - **Hard links.** Each name had a share of the bytes. Shares round down, and half of a file could be linked out of a quota. Now a file counts once for each quota that has one of its names.
   That needs no record: a change to a linked file rewrites every name, so it is charged what its paths count afterwards less what they counted before.
   Two changes do not reach every name. The move of a directory with links between quotas is refused, as between rules. A name that is struck off because the others are out of the meter's reach
-  frees no bytes, which is too little only if it was the quota's last name of that file.
+  at first freed no bytes, which was wrong if it was the quota's last name of that file. Now the registry is asked where the others are, and if even that costs too much the removal is refused.
 - **Sizes.** Nodes compare a file's stated size with its blocks', and void the save. Counting blocks alone would have allowed a factor of about six, sampling can be tried again until it passes,
   and reading the blocks would cost 100 GB for a small edit of such a file. All three were rejected on paper. Owners are asked for sizes, which costs each one read of a header. That time was not measured.
 - **Old versions** are still free. Charging them needs apply to know when each is freed, and would leave a user unable to make room for a month.

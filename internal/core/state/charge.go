@@ -22,9 +22,9 @@ type replacement struct {
 // An account is what an editor keeps for quotas.
 type account struct {
 	replaced []replacement // by the change under way
-	// keepsBytes says that the change removed one name of a file without reaching the others.
-	keepsBytes bool
-	charges    map[format.QuotaID]charge
+	// unreached, unless nil, are the other names of a file, of which the change only struck one off.
+	unreached locations
+	charges   map[format.QuotaID]charge
 }
 
 // A charge is what an update does to the usage of one quota.
@@ -76,6 +76,9 @@ func (ed *editor) chargeChange(c *format.Change, index uint16) format.Status {
 	if len(ed.account.replaced) == 0 {
 		return format.OK
 	}
+	if ed.account.unreached != nil {
+		return ed.chargeDetached()
+	}
 	crosses := c.Action.Moves() && !slices.Equal(ed.quotasOf(c.Path), ed.quotasOf(c.To))
 	withTrees := crosses || c.Action == format.RemoveTree
 	gone, come := quotaCounts{}, quotaCounts{}
@@ -94,6 +97,36 @@ func (ed *editor) chargeChange(c *format.Change, index uint16) format.Status {
 		}
 	}
 	ed.account.add(gone, come, index)
+	return format.OK
+}
+
+// chargeDetached is chargeChange for an update's only change, which has removed one name of a file without reaching the
+// others. The registry says which quotas still have one of those, and so the file's bytes.
+func (ed *editor) chargeDetached() format.Status {
+	removed := ed.account.takeReplacements()[0]
+	dirs := ed.quotasOf(removed.path)
+	keeping := 0 // of the outermost
+	located := map[format.Stamp]bool{detached.dir: true}
+	for _, at := range ed.account.unreached {
+		if keeping == len(dirs) || located[at.dir] {
+			continue
+		}
+		located[at.dir] = true
+		if ed.overBudget() {
+			return format.TooLarge
+		}
+		others := ed.policy.QuotasOver(ed.records.path(ed.walk, at))
+		for keeping < min(len(dirs), len(others)) && dirs[keeping] == others[keeping] {
+			keeping++
+		}
+	}
+	gone, come := quotaCounts{}, quotaCounts{}
+	ed.count(gone, dirs, removed.before, false)
+	ed.count(come, dirs[:keeping], removed.before, false)
+	for id, count := range come {
+		come[id] = UsageCount{Usage: format.Usage{Bytes: count.Bytes}}
+	}
+	ed.account.add(gone, come, 0)
 	return format.OK
 }
 
@@ -130,9 +163,6 @@ func (ed *editor) count(counts quotaCounts, dirs []format.QuotaID, leaf *merkle.
 const countCost = 8
 
 func (ed *editor) countEntry(counts quotaCounts, dirs []format.QuotaID, e format.Entry) {
-	if ed.account.keepsBytes {
-		e.Content.Size = 0
-	}
 	user, known := ed.policy.Creator(&e)
 	if q := ed.policy.quotas.users[user]; known && q != nil {
 		counts.add(q.ID, &e)

@@ -251,7 +251,7 @@ func (ed *editor) releaseOrDetach(path format.Path, leaf *merkle.Node, e *format
 	*ed = before
 	others := ed.records.locations(ed.walk, e.ID).detach(ed.locate(path))
 	ed.records.setLocations(ed.walk, e.ID, others)
-	ed.account.keepsBytes = others != nil
+	ed.account.unreached = others
 	return ed.countLinked(path, -1)
 }
 

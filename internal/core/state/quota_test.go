@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -201,10 +202,12 @@ func TestNoSizesMakeACountWrapAround(t *testing.T) {
 	w.checkCounters()
 }
 
-func TestAFileThatLosesANameOutOfReachOfItsOthersKeepsItsBytes(t *testing.T) {
+func TestAFileThatLosesANameOutOfReachOfItsOthersCountsWhereThoseAre(t *testing.T) {
 	w, deep := buriedWorld(t)
+	w.expect(format.OK, w.update(1, fx.Move("p/own", "own")))
+	deep = strings.TrimPrefix(deep, "p/")
 	w.Policy = quotaTeam.Policy
-	w.addQuotas(userQuota(2, amount{}), dirQuota("/", amount{}))
+	w.addQuotas(userQuota(2, amount{}), dirQuota("/", amount{}), dirQuota("p", amount{}))
 	for _, c := range []format.Change{fx.Do(format.Remove, "p/f"), fx.Move(deep, "links"), fx.Write("links/1", 3), fx.Do(format.RemoveTree, "links")} {
 		w.expect(format.OK, w.update(2, c))
 		w.checkCounters()
