@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"os"
 	"slices"
 	"time"
@@ -28,9 +27,10 @@ func hashList(list *[]format.Hash) codec.Func {
 // An eraser follows the policy's list of purged blocks.
 type eraser struct {
 	*replica
-	erased  []format.Hash // the list as it was when last erased
-	settled []format.Hash // and when last erased again, for stragglers
-	at      time.Time     // of the former
+	forgotten []format.Hash // the list as it was when the log was last cut
+	erased    []format.Hash // when the blocks were last erased
+	settled   []format.Hash // and when they were erased again, for stragglers
+	at        time.Time     // of erased
 }
 
 func (r *replica) eraseLoop() {
@@ -40,6 +40,7 @@ func (r *replica) eraseLoop() {
 		e.settled = nil
 	}
 	e.erased = e.settled
+	e.forgotten = e.settled
 	for pause := purgePoll; ; {
 		select {
 		case <-time.After(pause):
@@ -59,11 +60,17 @@ func (e *eraser) step() error {
 		return nil
 	}
 	policy := e.current.Load().ledger.Tip().State.Policy
+	if !slices.Equal(policy.Purged, e.forgotten) {
+		if err := e.log.Load().Forget(e.open, e.advance); err != nil {
+			return err
+		}
+		e.forgotten = policy.Purged
+	}
 	switch {
 	case !slices.Equal(policy.Purged, e.erased):
 		e.membersChanged() // which Apply may not have reached yet, and which tells the blocks
 		fresh := notIn(e.erased, policy.Purged)
-		if err := errors.Join(e.node.blocks.Erase(e.open, fresh), e.log.Load().Forget(e.open, e.advance)); err != nil {
+		if err := e.node.blocks.Erase(e.open, fresh); err != nil {
 			return err
 		}
 		e.node.config.Logger.Info("erased purged contents", "versions", len(fresh), "in all", len(policy.Purged))
