@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"maps"
 	"path"
 	"slices"
@@ -34,7 +33,7 @@ func newDu(a *app) *cobra.Command {
 				return err
 			}
 			if asJSON {
-				return json.NewEncoder(a.stdout).Encode(usage)
+				return printJSONLine(a.stdout, usage)
 			}
 			rows := [][]string{{"BYTES", "FILES", "OF"}}
 			switch {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -61,7 +60,7 @@ func (a *app) purge(ctx context.Context, c *client.Client, path string, flags pu
 
 func (a *app) printPurge(plan *client.Purge, asJSON bool) error {
 	if asJSON {
-		return json.NewEncoder(a.stdout).Encode(plan)
+		return printJSONLine(a.stdout, plan)
 	}
 	if len(plan.Versions) == 0 {
 		return nil

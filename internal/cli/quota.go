@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"math"
 	"strconv"
 
@@ -83,7 +82,7 @@ func newQuotaList(a *app) *cobra.Command {
 				return err
 			}
 			if asJSON {
-				return json.NewEncoder(a.stdout).Encode(quotas)
+				return printJSONLine(a.stdout, quotas)
 			}
 			rows := [][]string{{"SUBJECT", "BYTES", "LIMIT", "FILES", "LIMIT"}}
 			for _, q := range quotas {
