@@ -30,8 +30,6 @@ const (
 	siblingsAhead = 7
 	listSibling   = 64
 	maxMisses     = 4096 // directories whose misses are counted
-	// bytesPerChange is about what a change of the device's own adds to the cache.
-	bytesPerChange = 1024
 )
 
 var placeholderDir = codec.Encode(&format.Entry{Kind: format.Dir})
@@ -162,41 +160,6 @@ func (h *Hold) deepestKnown(dir format.Path) format.Path {
 	return dir
 }
 
-// mayBeChanging reports whether an update of the device's own, whose outcome it does not
-// know, may have changed what is at a path. Others may have seen that already. With
-// below, a change anywhere inside counts too.
-func (ls *leaser) mayBeChanging(h *Hold, path format.Path, below bool) bool {
-	overlaps := func(p format.Path) bool { return path.Within(p) || below && p.Within(path) }
-	for _, f := range ls.pipeline.inFlight {
-		for i := range f.op.Update.Changes {
-			c := &f.op.Update.Changes[i]
-			if c.Action == format.Check || c.Action == format.EnsureDir && h.Path.Within(c.Path) {
-				continue
-			}
-			if overlaps(c.Path) || c.Action.HasTo() && overlaps(c.To) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// mayBeChangingByLink is changing for what such an update may have done to an entry, or to
-// anything below it, through a hard link at any other path.
-func (ls *leaser) mayBeChangingByLink(e *format.Entry) bool {
-	if e.Names == 0 && e.Linked == 0 {
-		return false
-	}
-	for _, f := range ls.pipeline.inFlight {
-		for i := range f.op.Update.Changes {
-			if state.MayReachOtherNames(&f.op.Update.Changes[i]) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // queriesAbove asks for the entries of the directories on the way to a path, which a
 // witness leaves out. Those inside the lease are needed to follow an update there.
 func (h *Hold) queriesAbove(path format.Path) (queries []format.Query) {
@@ -273,29 +236,6 @@ func (ls *leaser) graft(h *Hold, files *merkle.Node, size uint64) {
 	h.files = underPlaceholders(h.Path, merkle.Graft(shown, known, &ls.cacheBytes))
 	h.size = size
 	h.current = true
-}
-
-// applyToLeases keeps the leases in step with an update of the device's own that has applied.
-func (ls *leaser) applyToLeases(f *signedOp) {
-	changes := f.op.Update.Changes
-	ls.observeOwnChanges(changes)
-	for _, h := range ls.holder.holds {
-		switch {
-		case h.Kind.IsLock() || h.ending:
-		case slices.ContainsFunc(changes, func(c format.Change) bool { return state.Displaces(&c, h.Path) }):
-			ls.holder.end(h)
-		case h.current && f.saved.Size > h.size: // or else a witness has shown it already
-			s := state.State{Files: h.files, Policy: ls.verifier.Policy}
-			files, known := s.ApplyWithin(&f.op.Structure, h.Path)
-			if known && files != h.files {
-				h.files = files
-				h.changed = max(h.changed, f.saved.Size)
-				ls.cacheBytes += bytesPerChange * len(changes)
-			}
-			h.current = known
-		}
-	}
-	ls.trimCache()
 }
 
 // endLeases ends them all.
