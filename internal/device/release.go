@@ -4,17 +4,15 @@ import (
 	"context"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A release is checked by a node, by every voucher and by spot checks, so it costs more than a read. journal/doing-less.md has the numbers.
-const (
-	// releaseAfter is how long after its last receipt a device ends its pins. Until then its next request may do that for nothing.
-	releaseAfter = 300 * time.Millisecond
-	// A device whose last longer pause ended within shortPause waits that long instead. A node would leave a busy device's pins for as long.
-	shortPause = time.Second
-)
+//
+// releaseAfter is how long after its last receipt a device ends its pins. Until then its next request may do that for nothing.
+const releaseAfter = 300 * time.Millisecond
 
 // The releaser ends the device's pins, which all colleagues have to fetch, by signing a view beyond them. Like that of any
 // read, the view is a head that is on disk. No result waits for a release, and one that is lost is made up for on the next session.
@@ -26,7 +24,7 @@ type releaser struct {
 
 	receipt       uint64 // the size of the last that was noted
 	notedAt       time.Time
-	pausesBriefly bool      // see shortPause
+	pausesBriefly bool      // see waitAfterReceipt
 	dueAt         time.Time // or zero
 	passed        uint64    // the largest view in a release on this session, or in a counted structure that is settled
 	waiting       bool      // one is due, and there is no session
@@ -36,12 +34,14 @@ type releaser struct {
 func (r *releaser) noteReceipt(now time.Time) {
 	if receipt := r.verifier.Receipt; receipt != nil && receipt.Size() != r.receipt {
 		r.receipt = receipt.Size()
-		r.dueAt = now.Add(r.waitAfterReceipt(now))
+		r.dueAt = now.Add(r.waitAfterReceipt(now, format.ReleaseEvery(len(r.verifier.Policy.Devices))))
 		r.armTimer(r.dueAt)
 	}
 }
 
-func (r *releaser) waitAfterReceipt(now time.Time) time.Duration {
+// waitAfterReceipt returns releaseAfter, or shortPause if the device's last longer pause ended within that.
+// A node would leave a busy device's pins for as long.
+func (r *releaser) waitAfterReceipt(now time.Time, shortPause time.Duration) time.Duration {
 	if pause := now.Sub(r.notedAt); pause > releaseAfter {
 		r.pausesBriefly = pause < shortPause
 	}

@@ -123,6 +123,7 @@ func TestNoReleaseWhileAnAnswerIsAwaited(t *testing.T) {
 }
 
 func TestADeviceThatPausesBrieflyWaitsLongerToRelease(t *testing.T) {
+	const shortPause = time.Second
 	var r releaser
 	now := time.Now()
 	for i, step := range []struct{ pause, want time.Duration }{
@@ -133,7 +134,7 @@ func TestADeviceThatPausesBrieflyWaitsLongerToRelease(t *testing.T) {
 		{2 * shortPause, releaseAfter},
 	} {
 		now = now.Add(step.pause)
-		if got := r.waitAfterReceipt(now); got != step.want {
+		if got := r.waitAfterReceipt(now, shortPause); got != step.want {
 			t.Errorf("after receipt %d it waits %v, not %v", i, got, step.want)
 		}
 	}

@@ -2,53 +2,55 @@ package format
 
 import (
 	"crypto/sha512"
-	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 const (
-	// A client hears from one node and a few vouchers at a time.
-	cachedKeys = 8
+	// A process hears from a few vouchers at a time, and from some of the nodes.
+	cachedKeys = 128
 	// A table takes 40 KB, and as long to make as it saves in about this many checks.
-	checksBeforeTable = 4
+	checksBeforeTable = 6
 )
 
-// A CachingVerifier gives the same answers as PublicKey.Signed, and is faster for keys that
-// it meets often. The zero value is ready. It is not safe for concurrent use.
-type CachingVerifier struct {
-	keys [cachedKeys]*cachedKey // the most recently used first
+// A keyCache has the keys that a process has met lately. It keeps no verdict, so every signature is checked in full.
+type keyCache struct {
+	keys  sync.Map // from PublicKey to *cachedKey
+	added atomic.Uint64
 }
+
+var frequentKeys keyCache
 
 type cachedKey struct {
 	key    PublicKey
-	checks int
-	table  *curve.EdwardsBasepointTable // multiples of the key, or nil
+	checks atomic.Uint64                               // until it has a table
+	table  atomic.Pointer[curve.EdwardsBasepointTable] // multiples of the key
 }
 
-// Signed reports whether sig is k's signature of the claim.
-// A signature that the table does not confirm is left to the plain check.
-func (r *CachingVerifier) Signed(k PublicKey, c Claim, sig Signature) bool {
-	if known := r.use(k); known.table != nil && known.solves(c, &sig) {
+// SignedAgain gives the same answers as Signed, and is faster for a key that signs often, as a node's or a voucher's does.
+// A signature that the key's table does not confirm is left to the plain check.
+func (k PublicKey) SignedAgain(c Claim, sig Signature) bool {
+	if known := frequentKeys.use(k); known.table.Load() != nil && known.solves(c, &sig) {
 		signaturesChecked.Add(1)
 		return true
 	}
 	return k.Signed(c, sig)
 }
 
-// use counts one more check with a key, and makes its table when that is due.
-func (r *CachingVerifier) use(k PublicKey) *cachedKey {
-	i := slices.IndexFunc(r.keys[:], func(known *cachedKey) bool { return known != nil && known.key == k })
-	if i < 0 {
-		i = cachedKeys - 1
-		r.keys[i] = &cachedKey{key: k}
+// use counts one more check with a key, and makes its table when that is due. A full cache starts anew.
+func (c *keyCache) use(k PublicKey) *cachedKey {
+	found, isKnown := c.keys.Load(k)
+	if !isKnown {
+		if c.added.Add(1)%cachedKeys == 0 {
+			c.keys.Clear()
+		}
+		found, _ = c.keys.LoadOrStore(k, &cachedKey{key: k})
 	}
-	known := r.keys[i]
-	copy(r.keys[1:], r.keys[:i])
-	r.keys[0] = known
-	known.checks++
-	if known.checks == checksBeforeTable {
+	known := found.(*cachedKey)
+	if known.table.Load() == nil && known.checks.Add(1) == checksBeforeTable {
 		known.makeTable()
 	}
 	return known
@@ -58,7 +60,7 @@ func (r *CachingVerifier) use(k PublicKey) *cachedKey {
 func (a *cachedKey) makeTable() {
 	var point curve.EdwardsPoint
 	if point.UnmarshalBinary(a.key[:]) == nil {
-		a.table = curve.NewEdwardsBasepointTable(&point)
+		a.table.Store(curve.NewEdwardsBasepointTable(&point))
 	}
 }
 
@@ -77,7 +79,7 @@ func (a *cachedKey) solves(c Claim, sig *Signature) bool {
 	}
 	var sum, product curve.EdwardsPoint
 	sum.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &s)
-	product.MulBasepoint(a.table, &k)
+	product.MulBasepoint(a.table.Load(), &k)
 	sum.Sub(&sum, &product)
 	var r curve.CompressedEdwardsY
 	r.SetEdwardsPoint(&sum)

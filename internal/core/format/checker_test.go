@@ -14,25 +14,24 @@ func TestATableConfirmsGoodSignaturesAndNoOthers(t *testing.T) {
 	key := NewPrivateKey([32]byte{1})
 	claim := Claim{Domain: DomainHead, Digest: Hash{1}}
 	sig := key.Sign(claim)
-	var checker CachingVerifier
 	for range checksBeforeTable {
-		checker.Signed(key.Public(), claim, sig)
+		key.Public().SignedAgain(claim, sig)
 	}
-	known := checker.keys[0]
-	if known.table == nil || !known.solves(claim, &sig) {
+	known := frequentKeys.use(key.Public())
+	if known.table.Load() == nil || !known.solves(claim, &sig) {
 		t.Fatal("the table does not confirm a good signature")
 	}
 	for bit := range 8 * len(sig) {
 		flipped := sig
 		flipped[bit/8] ^= 1 << (bit % 8)
-		if checker.Signed(key.Public(), claim, flipped) {
+		if key.Public().SignedAgain(claim, flipped) {
 			t.Fatalf("a signature passed with bit %d flipped", bit)
 		}
 	}
-	if checker.Signed(key.Public(), Claim{Domain: DomainVouch, Digest: claim.Digest}, sig) {
+	if key.Public().SignedAgain(Claim{Domain: DomainVouch, Digest: claim.Digest}, sig) {
 		t.Error("a signature passed for another claim")
 	}
-	if checker.Signed(key.Public(), claim, plusGroupOrder(sig)) {
+	if key.Public().SignedAgain(claim, plusGroupOrder(sig)) {
 		t.Error("a signature passed with a scalar that is not reduced")
 	}
 }
@@ -42,7 +41,6 @@ func TestAllChecksAgreeOnPointsOfSmallOrder(t *testing.T) {
 	points := smallOrderEncodings()
 	honest := NewPrivateKey([32]byte{1})
 	for _, key := range points {
-		var checker CachingVerifier
 		for _, r := range points {
 			for _, s := range []byte{0, 1} { // only the first is good by ZIP 215
 				var sig Signature
@@ -50,7 +48,7 @@ func TestAllChecksAgreeOnPointsOfSmallOrder(t *testing.T) {
 				sig[32] = s
 				batch := slices.Repeat(SignatureBatch{{honest.Public(), Claim{}, honest.Sign(Claim{})}}, 3)
 				batch.Add(key, Claim{}, sig)
-				got := [...]bool{key.Signed(Claim{}, sig), checker.Signed(key, Claim{}, sig), batch.Valid()}
+				got := [...]bool{key.Signed(Claim{}, sig), key.SignedAgain(Claim{}, sig), batch.Valid()}
 				if slices.Contains(got[:], s != 0) {
 					t.Fatalf("with key %v, R %v and S %d, the plain check, the table and a batch say %v", key, r, s, got)
 				}
@@ -90,24 +88,22 @@ func plusGroupOrder(sig Signature) Signature {
 }
 
 func TestACheckerKeepsKeysApart(t *testing.T) {
-	var checker CachingVerifier
 	keys := make([]PrivateKey, cachedKeys+1)
 	for i := range keys {
 		keys[i] = NewPrivateKey([32]byte{byte(i)})
 	}
-	for _, among := range []int{cachedKeys, cachedKeys + 1} {
+	for _, among := range []int{8, cachedKeys + 1} {
 		for i := range 2 * checksBeforeTable * among {
 			signer := keys[i%among]
 			other := keys[(i+1)%among]
 			sig := signer.Sign(Claim{})
-			if !checker.Signed(signer.Public(), Claim{}, sig) || checker.Signed(other.Public(), Claim{}, sig) {
+			if !signer.Public().SignedAgain(Claim{}, sig) || other.Public().SignedAgain(Claim{}, sig) {
 				t.Fatalf("check %d among %d keys gave the wrong answer", i, among)
 			}
 		}
 	}
 }
 
-// BenchmarkChecker takes clients in turn, so that with many their tables leave the processor's cache.
 func BenchmarkChecker(b *testing.B) {
 	key := NewPrivateKey([32]byte{1})
 	claims := make([]Claim, 997)
@@ -126,15 +122,9 @@ func BenchmarkChecker(b *testing.B) {
 			(&cachedKey{key: key.Public()}).makeTable()
 		}
 	})
-	for _, clients := range []int{1, 1000} {
-		checkers := make([]CachingVerifier, clients)
-		for i := range clients * checksBeforeTable {
-			checkers[i%clients].use(key.Public())
+	b.Run("again", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			key.Public().SignedAgain(claims[i%len(claims)], signatures[i%len(claims)])
 		}
-		b.Run(fmt.Sprint("clients=", clients), func(b *testing.B) {
-			for i := 0; b.Loop(); i++ {
-				checkers[i%clients].Signed(key.Public(), claims[i%len(claims)], signatures[i%len(claims)])
-			}
-		})
-	}
+	})
 }

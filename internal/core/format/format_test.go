@@ -77,14 +77,13 @@ func TestACheckerAgreesWithASingleCheck(t *testing.T) {
 			points = append(points, point)
 		}
 	}
-	var checker CachingVerifier
 	verdicts := map[bool]int{}
 	for _, key := range points {
 		for _, r := range points {
 			var sig Signature
 			copy(sig[:], r[:])
 			want := key.Signed(Claim{}, sig)
-			if verdicts[want]++; checker.Signed(key, Claim{}, sig) != want {
+			if verdicts[want]++; key.SignedAgain(Claim{}, sig) != want {
 				t.Errorf("key %v with %v: want %v", key, r, want)
 			}
 		}

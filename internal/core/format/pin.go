@@ -1,6 +1,10 @@
 package format
 
-import "forkguard.dev/forkguard/internal/core/codec"
+import (
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+)
 
 // A device gives out a result only with a receipt for a ticket. That ticket pins the head which ends with its
 // epoch: every later tally must list that head, until the device has signed a view at least as large.
@@ -12,6 +16,13 @@ const (
 	MaxReleases   = 4096    // in an epoch
 	MaxPins       = 1 << 22 // in a tally
 )
+
+// ReleaseEvery returns how long a device at work leaves its pins, in a team of some size. Every voucher checks each release, so
+// a huge team makes fewer. But each second adds up to 17 KB of pins for a returning device to fetch.
+func ReleaseEvery(devices int) time.Duration {
+	const releasesPerSecond, longest = 8000, 3 * time.Second
+	return min(max(time.Duration(devices)*time.Second/releasesPerSecond, time.Second), longest)
+}
 
 // Ticket returns what an epoch holds for a device's structure. That of a job pins nothing, and is the same in any slot.
 func Ticket(d DeviceID, structure Hash) Hash {

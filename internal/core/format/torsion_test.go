@@ -35,13 +35,12 @@ func TestAllChecksAgreeOnPointsOfMixedOrder(t *testing.T) {
 	honest := NewPrivateKey([32]byte{1})
 	filler := SignatureBatch{{honest.Public(), Claim{}, honest.Sign(Claim{})}}
 	for i, ofKey := range curve.EIGHT_TORSION {
-		var checker CachingVerifier
 		for j, ofR := range slices.Repeat(curve.EIGHT_TORSION[:], 2) {
 			key, good := signWithTorsion(ofKey, ofR)
 			flipped := good
 			flipped[j] ^= 1
 			for _, sig := range []Signature{good, flipped, plusGroupOrder(good)} {
-				got := []bool{key.Signed(Claim{}, sig), checker.Signed(key, Claim{}, sig)}
+				got := []bool{key.Signed(Claim{}, sig), key.SignedAgain(Claim{}, sig)}
 				for _, others := range []int{3, 100} {
 					batch := slices.Repeat(filler, others)
 					batch.Add(key, Claim{}, sig)

@@ -172,5 +172,5 @@ func (c *Client) isStale(p *format.Checkpoint) bool {
 
 // signedByChartered reports whether a checkpoint's signer is a node that may sign under the client's policy.
 func (c *Client) signedByChartered(p *format.Checkpoint) bool {
-	return signedByNodeWith(&c.verifier, p, c.Policy.FS, c.Policy.Nodes) && c.Policy.IsChartered(c.Policy.Nodes[p.Node].Key)
+	return signedByNode(p, c.Policy.FS, c.Policy.Nodes) && c.Policy.IsChartered(c.Policy.Nodes[p.Node].Key)
 }

@@ -181,8 +181,7 @@ type Client struct {
 	// horizon depends on it.
 	Now time.Time
 
-	reads    map[uint64]*Op
-	verifier format.CachingVerifier // one node signs nearly every reply
+	reads map[uint64]*Op
 }
 
 // Size returns that of the accepted head.
@@ -302,9 +301,5 @@ func (c *Client) Sealed() bool { return c.FinishedSize <= c.SealedSize }
 
 // signedByNode reports whether one of the nodes signed a checkpoint.
 func signedByNode(p *format.Checkpoint, fs format.Hash, nodes []format.Node) bool {
-	return signedByNodeWith(new(format.CachingVerifier), p, fs, nodes)
-}
-
-func signedByNodeWith(with *format.CachingVerifier, p *format.Checkpoint, fs format.Hash, nodes []format.Node) bool {
-	return int(p.Node) < len(nodes) && with.Signed(nodes[p.Node].Key, p.Head().Claim(fs, p.Generation), p.Signature)
+	return int(p.Node) < len(nodes) && nodes[p.Node].Key.SignedAgain(p.Head().Claim(fs, p.Generation), p.Signature)
 }

@@ -120,7 +120,7 @@ func (c *Client) AcceptWith(parser *merkle.Parser, r *proof.Reply) (Accepted, er
 	for _, read := range k.out.Reads {
 		delete(c.reads, read.ID)
 	}
-	c.DurableState, c.verifier = k.DurableState, k.verifier
+	c.DurableState = k.DurableState
 	return k.out, nil
 }
 
@@ -305,7 +305,7 @@ func (k *check) vouched() bool {
 			}
 			root = line.Head().Root
 		}
-		if !k.verifier.Signed(device.Key, v.Claim(k.Policy.Hash, root), v.Signature) {
+		if !device.Key.SignedAgain(v.Claim(k.Policy.Hash, root), v.Signature) {
 			return false
 		}
 		users[device.User] = true

@@ -6,14 +6,15 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// Every device at work is sent a summary of every epoch, hashes it and stores it, and five nodes exchange 30 messages for it. So a crowd gets
-// fewer epochs the larger it is, and fewer still while it is behind, which shows in its vouches.
-// journal/pins-at-the-nodes.md and journal/doing-less.md have the numbers.
+// A read waits for one epoch, and a save for two. But every device at work is sent a summary of every epoch, and five nodes exchange
+// 30 messages for it. So a crowd gets fewer epochs, and fewer still while it is short of CPU, which shows in how long its vouches take.
+// journal/the-pace-of-epochs.md has the numbers.
 const (
 	pacePerDevice = 2500 * time.Nanosecond
-	maxCrowdPace  = 4 * time.Millisecond
-	// An epoch may wait for this part of the time that it then takes to be vouched for.
-	vouchDelayParts = 8
+	maxCrowdPace  = 2 * time.Millisecond
+	// An epoch may wait for this part of the time by which vouches are slower than they have been.
+	vouchDelayParts = 2
+	maxPace         = 12 * time.Millisecond
 )
 
 // Pace returns the least time between epochs that the clients call for.
@@ -24,14 +25,10 @@ func (f *Frontend) adjustPace(now time.Time) {
 	f.atWork.add(nil, now)
 	var wanted time.Duration
 	if devices := max(f.atWork.last, len(f.atWork.devices)); devices >= crowdSessions {
-		for _, then := range f.past[:len(f.past)-1] {
-			if then.due > f.vouched.Size && !f.lacksVouchers {
-				wanted += tickEvery / vouchDelayParts
-			}
-		}
-		wanted = max(wanted, min(time.Duration(devices)*pacePerDevice, maxCrowdPace))
+		forCrowd := min(time.Duration(devices)*pacePerDevice, maxCrowdPace)
+		wanted = max(forCrowd, min(f.delay.excess(now)/vouchDelayParts, maxPace))
 	}
-	f.pace.Add(int64(wanted-f.Pace()) / 16)
+	f.pace.Add(int64(wanted-f.Pace()) / 8)
 }
 
 // A crowd counts the devices that have had tickets, at any node, second by second.

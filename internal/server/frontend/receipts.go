@@ -41,6 +41,7 @@ type baseState struct {
 func (f *Frontend) noteBase(e *ledger.Epoch, now time.Time) {
 	if len(e.Counted)+len(e.Proposers) > 0 || e.Header.Lag == 0 || e.Size()%vouchEvery == 0 {
 		f.due = e.Size()
+		f.delay.await(f.due, now)
 	}
 	f.atWork.add(e.Pinned, now)
 	for _, v := range e.Vouches {
@@ -157,6 +158,7 @@ func (s *session) reticket(now time.Time) {
 	isOverdue := f.lacksVouchers && waited > appointWithin || min(now.Sub(f.advanced), waited) > vouchTimeout
 	if base <= max(f.vouched.Size, f.tip.Header.Base()) || f.isQuiet(now) || isOverdue {
 		s.reticketing = true
+		f.urgent = true
 		f.tickets = append(f.tickets, ticket{session: s, hash: hash, base: base})
 	}
 }

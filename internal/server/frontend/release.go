@@ -11,11 +11,9 @@ import (
 // A device's pins end when the history has its signature of a later view. Its counted structures have
 // one. So has every read, which a node may order as a release. Each release costs the node and every
 // voucher a check of its signature, so a busy device's are ordered only now and then.
-const (
-	releaseEvery = time.Second
-	// A read is a release at once if it ends this many pins, so that no honest device comes near the cap.
-	releasedAtOnce = format.MaxDevicePins / 2
-)
+//
+// A read is a release at once if it ends releasedAtOnce pins, so that no honest device comes near the cap.
+const releasedAtOnce = format.MaxDevicePins / 2
 
 // releaseState belongs to the goroutine that takes the session's requests.
 type releaseState struct {
@@ -44,7 +42,7 @@ func (s *session) offerRelease(r *format.Release, now time.Time) error {
 	if len(pins) == 0 {
 		s.releases.passedAt = now
 	}
-	areOld := now.Sub(s.releases.passedAt) >= releaseEvery
+	areOld := now.Sub(s.releases.passedAt) >= format.ReleaseEvery(len(s.frontend.Ledger.Tip().State.Policy.Devices))
 	areMany := countUpTo(pins, r.View.Size) >= releasedAtOnce || len(pins) >= format.MaxDevicePins
 	if areOld || areMany {
 		return s.releaseNewest()

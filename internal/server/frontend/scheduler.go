@@ -30,12 +30,14 @@ const (
 	// A follower may be silent for lateAfter, and for longer after each
 	// replacement that did not help, up to this.
 	maxSilence = 2 * time.Second
+	// It may also be silent for this many times as long as a vouch usually takes.
+	usualDelays = 4
 	// If nothing has been vouched for in this long, clients replay by
 	// themselves, one at a time.
 	vouchTimeout = 500 * time.Millisecond
-	// maxUnvouched is how many replies a follower may be working through: enough
-	// that one who is 30 ms away is still sent each epoch as it comes.
-	maxUnvouched = 16
+	// A follower may be working through minUnvouched replies, and one more for each millisecond of its round trip, up to
+	// maxUnvouched. So a distant one is still sent each epoch as it comes, and a slow one gets several at once, which costs it less.
+	minUnvouched, maxUnvouched = 3, 16
 	// A follower's own operations wait behind its replays, so a session with more
 	// operations a second than this is asked only if no other is found.
 	busyRate = 150
@@ -66,7 +68,8 @@ type vouchProgress struct {
 func (d *voucherState) isActive() bool { return !d.activeUntil.IsZero() }
 
 func (s *session) shouldReplay() bool {
-	hasRoom := s.unvouched < maxUnvouched && !s.backlog.full()
+	window := min(minUnvouched+int(s.roundTrip.Milliseconds()), maxUnvouched)
+	hasRoom := s.unvouched < window && !s.backlog.full()
 	return s.reach() < s.soloTo || s.isActive() && s.frontend.due > s.reach() && hasRoom
 }
 
@@ -96,6 +99,7 @@ type voucherScheduler struct {
 	sampled time.Time
 	pace    atomic.Int64 // see Pace
 	atWork  crowd
+	delay   vouchDelay
 }
 
 type sizeSample struct{ due, vouched uint64 }
@@ -106,6 +110,7 @@ func (f *Frontend) sample(now time.Time) {
 	}
 	copy(f.past[:], f.past[1:])
 	f.past[len(f.past)-1], f.sampled = sizeSample{f.due, f.vouched.Size}, now
+	f.delay.tick(len(f.seats) > 0)
 	f.adjustPace(now)
 	f.Ledger.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].due {
@@ -116,8 +121,15 @@ func (f *Frontend) sample(now time.Time) {
 // isLate reports whether a follower is not to be counted on.
 func (f *Frontend) isLate(p vouchProgress, now time.Time) bool {
 	then, silent := f.past[0], now.Sub(p.at)
-	isSlower := p.reached < then.vouched && silent >= f.silence
-	return isSlower || p.reached < then.due && silent > lateAfter+f.silence
+	allowed := f.allowedSilence()
+	isSlower := p.reached < then.vouched && silent >= allowed
+	return isSlower || p.reached < then.due && silent > lateAfter+allowed
+}
+
+// allowedSilence returns how long a follower may be silent beyond lateAfter. While even the fastest
+// takes long, a successor would be no faster, and would only replay the same epochs once more.
+func (f *Frontend) allowedSilence() time.Duration {
+	return min(max(f.silence, usualDelays*f.delay.usual-lateAfter), maxSilence)
 }
 
 // activeVoucher is a user who follows, on any node, and keeps up.
@@ -197,6 +209,11 @@ func (f *Frontend) scheduleVouchers(now time.Time) {
 	}
 	f.seats = seats
 	f.lacksVouchers = len(seats) < need // so no vouch is coming
+	for _, s := range f.localActive { // first, since every save waits for them
+		if s.replyDue() {
+			s.wakeUp()
+		}
+	}
 	for s := range f.waiting {
 		s.reticket(now)
 		noVouchIsDue := s.reach() >= f.due
@@ -208,11 +225,6 @@ func (f *Frontend) scheduleVouchers(now time.Time) {
 		}
 	}
 	f.holding = f.mustPauseUpdates(seats, need, now)
-	for _, s := range f.localActive {
-		if s.replyDue() {
-			s.wakeUp()
-		}
-	}
 }
 
 // restedFirst yields the waiting sessions, and last those that are still to be left alone.
@@ -251,9 +263,9 @@ func (f *Frontend) appoint(s *session, now time.Time) {
 	s.activeUntil = now.Add(minActiveTime + rand.N(minActiveTime))
 	s.priority = s.nearness()<<nearnessShift | rand.Uint32N(1<<nearnessShift)
 	s.known = false
-	// While vouchers are slow, every node would fill this seat before the first vouch came. A vouch of
+	// If a vouch takes longer than a node's turn, the next nodes would fill this seat too. A vouch of
 	// size 0 is shown to no client, and holds the seat for as long as silence is allowed.
-	if f.silence >= lateAfter {
+	if f.silence >= lateAfter || f.delay.usual >= turn {
 		active := uint32(s.activeUntil.Sub(now).Milliseconds())
 		f.Broadcast(PeerMsg{Vouch: &VouchMsg{format.Vouch{Device: s.device}, active, s.priority, f.Self}})
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +74,7 @@ func (s *session) handleVouch(body []byte) error {
 		return nil // nobody asked for it, and passing it on could crowd out those that count
 	}
 	s.noteRoundTrip(v.Size, now)
+	s.priority = s.nearness()<<nearnessShift | s.priority%(1<<nearnessShift) // it may have seemed farther than it is
 	s.restAfterReplay(now)
 	s.backlog.vouched(v.Size, now)
 	news := PeerMsg{Vouch: &VouchMsg{Vouch: v, Node: f.Self}}
@@ -180,13 +180,8 @@ func (f *Frontend) isSigned(v *format.Vouch) bool {
 	return d != nil && f.isSignedBy(d.Key, v)
 }
 
-// vouchVerifiers keep tables for the active vouchers' keys, which sign hundreds of times a second.
-var vouchVerifiers = sync.Pool{New: func() any { return new(format.CachingVerifier) }}
-
 func (f *Frontend) isSignedBy(key format.PublicKey, v *format.Vouch) bool {
-	verifier := vouchVerifiers.Get().(*format.CachingVerifier)
-	defer vouchVerifiers.Put(verifier)
-	return verifier.Signed(key, v.Claim(f.Ledger.Tip().State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature)
+	return key.SignedAgain(v.Claim(f.Ledger.Tip().State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature)
 }
 
 // mayBeTrue is isSigned that passes a vouch which is still early. f.mu is held.
@@ -225,6 +220,7 @@ func (f *Frontend) recordVouch(w VouchMsg, now time.Time) bool {
 	if !counts || old != nil && old.Size > w.Size {
 		return false
 	}
+	f.delay.vouched(w.Size, now)
 	// Only the vouch is signed, and not its lease. So one that is repeated is no sign of life.
 	advanced := now
 	if old != nil && old.Size == w.Size {

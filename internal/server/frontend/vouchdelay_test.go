@@ -1,0 +1,78 @@
+package frontend
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// vouchesTake has 1,000 devices at work for some seconds, in which each epoch gets its first vouch after a delay.
+func (c *scene) vouchesTake(delay time.Duration) {
+	for range 2 * time.Second / tickEvery {
+		time.Sleep(tickEvery)
+		for d := range format.DeviceID(1000) {
+			c.atWork.add([]format.DeviceID{d}, time.Now())
+		}
+		c.delay.await(c.tip.Size(), time.Now().Add(-delay))
+		c.delay.vouched(c.tip.Size(), time.Now())
+		c.sample(time.Now())
+	}
+}
+
+func TestEpochsAreFewerForLoadAndNotForDistance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const distance = 30 * time.Millisecond
+		c := newBusyScene(t, distance)
+		c.delay = vouchDelay{}
+		for _, delay := range []time.Duration{distance, 2 * distance, distance} {
+			c.vouchesTake(delay)
+			if isSlowed := c.Pace().Round(time.Millisecond) > maxCrowdPace; isSlowed != (delay > distance) {
+				t.Errorf("the pace is %v while vouches take %v", c.Pace(), delay)
+			}
+		}
+	})
+}
+
+func TestAVoucherIsNotLateWhileAllAreAsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = 3 * lateAfter
+		c := newBusyScene(t, 0)
+		c.save(3)
+		for _, fastest := range []time.Duration{slow, time.Millisecond} {
+			c.vouchesTake(fastest)
+			if isLate := c.isLate(vouchProgress{at: time.Now().Add(-slow)}, time.Now()); isLate != (fastest < slow) {
+				t.Errorf("while the fastest takes %v, one who takes %v is late: %v", fastest, slow, isLate)
+			}
+		}
+	})
+}
+
+func TestTheDelayIsThatOfAnEpochsFirstVouch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		c.save(3)
+		for voucher := range format.DeviceID(2) {
+			time.Sleep(time.Millisecond)
+			c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(voucher, c.tip.Size())})
+		}
+		if c.delay.last != time.Millisecond {
+			t.Errorf("it is %v", c.delay.last)
+		}
+	})
+}
+
+func TestASavesTicketDoesNotWaitForTheCrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		c.save(3)
+		c.crowded = true
+		for voucher := range format.DeviceID(2) {
+			c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(voucher, c.tip.Size())})
+		}
+		if len(c.proposed) != 1 || c.urgent {
+			t.Error("it has not been proposed, or the next reads will not wait either")
+		}
+	})
+}
