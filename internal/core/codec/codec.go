@@ -246,14 +246,16 @@ func Each[T any](c *Coder, v *[]T, limit int, code func(*Coder, *T)) {
 		}
 		return
 	}
-	c.memory -= int(n) * int(unsafe.Sizeof(*new(T)))
+	size := int(unsafe.Sizeof(*new(T)))
+	c.memory -= int(n) * size
 	if c.memory < 0 {
 		c.Fail("it would take too much memory")
 		return
 	}
 	if n > 0 {
 		// Growing as elements arrive keeps a false count from costing memory.
-		*v = make([]T, 0, min(n, 64))
+		plausible := max(64, 2*len(c.buf)/max(size, 1))
+		*v = make([]T, 0, min(int(n), plausible))
 	}
 	for i := uint64(0); i < n && c.err == nil; i++ {
 		var zero T

@@ -45,13 +45,16 @@ func (w *peak) sign(by format.DeviceID, changes ...format.Change) *verify.Op {
 	return &verify.Op{Structure: s, Hash: w.last[by]}
 }
 
-// epochs makes some as at the peak: each has seven saves, and a base two epochs back.
-func (w *peak) epochs(n int) {
+// savesPerEpoch is about what the peak has.
+const savesPerEpoch = 7
+
+// epochs makes some as at a multiple of the peak, each with a base two epochs back.
+func (w *peak) epochs(n, multiple int) {
 	for range n {
 		var saves []*verify.Op
-		first := 1 + w.random.IntN(500)
-		for i := range 7 {
-			saves = append(saves, w.sign(format.DeviceID(first+500*i), fx.Write(w.path(), 2)))
+		first := 1 + w.random.IntN(500/multiple)
+		for i := range savesPerEpoch * multiple {
+			saves = append(saves, w.sign(format.DeviceID(first+500/multiple*i), fx.Write(w.path(), 2)))
 		}
 		w.Base = w.Size() - 1
 		w.OrderOps(saves...)
@@ -96,7 +99,7 @@ func (w *peak) timeReplies(b *testing.B, async verify.Async, next func(*verify.C
 func BenchmarkLoneRead(b *testing.B) {
 	w := newPeak(b)
 	w.timeReplies(b, nil, func(c *verify.Client) (*proof.Reply, *verify.Op) {
-		w.epochs(14)
+		w.epochs(14, 1)
 		read := &c.ReadSigner([16]byte{}, []format.Query{stat(w.path())})()[0]
 		base := w.OrderOps(read).Header.Base()
 		return w.Answer(c, w.Vouched(base, w.Vouch(1, base), w.Vouch(2, base)), 0, map[uint64]*verify.Op{0: read}), read
@@ -119,11 +122,11 @@ func BenchmarkReadAtAnOldBase(b *testing.B) {
 
 // BenchmarkReplay is a voucher that gets some epochs at a time.
 func BenchmarkReplay(b *testing.B) {
-	for _, epochs := range []int{1, 8} {
-		b.Run(fmt.Sprint("epochs=", epochs), func(b *testing.B) {
+	for _, load := range []struct{ epochs, multiple int }{{1, 1}, {8, 1}, {1, 10}} {
+		b.Run(fmt.Sprintf("epochs=%d/multiple=%d", load.epochs, load.multiple), func(b *testing.B) {
 			w := newPeak(b)
 			w.timeReplies(b, inBackground, func(c *verify.Client) (*proof.Reply, *verify.Op) {
-				w.epochs(epochs)
+				w.epochs(load.epochs, load.multiple)
 				return w.Answer(c, nil, w.Size(), nil), nil
 			})
 		})

@@ -31,13 +31,15 @@ type Replayer struct {
 	amendments []format.Amendment // that its epochs have applied
 }
 
-// Async starts a check that can run while its caller goes on, and returns
-// what waits for the outcome. With nil, checks run when they are waited for.
-type Async func(check func() bool) (wait func() bool)
+// Async lets a replay use several cores.
+type Async = merkle.Async
 
-// signaturesPerCheck is enough to gain from a batch, and few enough to share
-// a large epoch's among cores.
-const signaturesPerCheck = 24
+const (
+	// signaturesPerCheck is enough to gain from a batch, and few enough to share a large epoch's among cores.
+	signaturesPerCheck = 24
+	// The hashing of an epoch is shared too if its witness has this many bytes, which is about 25 saves.
+	largeWitness = 32 << 10
+)
 
 func (r *Replayer) history() format.Frontier {
 	line := r.Before.Clone()
@@ -86,7 +88,7 @@ func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 		}
 	}
 	known, unknown := batchOf(signatures, r.Policy)
-	areSigned := r.Async.checkAll(known)
+	areSigned := checkAll(r.Async, known)
 	next := *r
 	if err := next.applyEach(epochs, hashes); err != nil {
 		return err
@@ -124,6 +126,9 @@ func (r *Replayer) apply(e *proof.Epoch, hashes []format.Hash) error {
 	}
 	parser := merkle.NewParser()
 	defer parser.Release()
+	if len(e.Files)+len(e.Registry) >= largeWitness {
+		parser.Async = r.Async
+	}
 	before, err := openState(parser, &e.Witness, &r.Header, r.Policy)
 	if err != nil {
 		return err
@@ -140,6 +145,8 @@ func (r *Replayer) apply(e *proof.Epoch, hashes []format.Hash) error {
 	if err != nil {
 		return err
 	}
+	parser.Async.Hash(epoch.Files)
+	parser.Async.Hash(epoch.Registry)
 	header, _ := epoch.EndAs(&e.Header, &e.Pins)
 	if !r.needsVector(e) {
 		header.Vector = r.Header.Vector
@@ -195,7 +202,7 @@ func batchOf(signatures []signature, p *state.Policy) (batch format.SignatureBat
 }
 
 // checkAll starts to check a batch in even parts, and returns what waits for the outcome.
-func (start Async) checkAll(batch format.SignatureBatch) func() bool {
+func checkAll(start Async, batch format.SignatureBatch) func() bool {
 	if start == nil || len(batch) == 0 {
 		return batch.Valid
 	}
