@@ -127,7 +127,7 @@ func roomyHeap(ops int) (restore func()) {
 	}
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
-	room := min(free/3, 32<<30, int64(ops)*16<<10) // a short run needs little
+	room := min(free/3, 32<<30, int64(ops)*32<<10) // a short run needs little
 	heap.Warm(int(room))
 	// What is live grows too, and the heap must stay within what was warmed.
 	stop := heap.Headroom(uint64(room)*5/6, 100)

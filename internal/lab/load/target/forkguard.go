@@ -24,7 +24,7 @@ import (
 )
 
 // Forkguard makes each client a new user with a home of its own, through the
-// public package alone. They share nothing but the process.
+// public package alone. They share nothing but the process, and so its tables for checking signatures.
 type Forkguard struct {
 	Admin string // the home of an administrator, which only share 0 needs
 	Homes string // where to put the users'; those that are there are used again
