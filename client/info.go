@@ -138,7 +138,7 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 	} else if e.Atime != 0 {
 		info.AccessTime = time.Unix(0, e.Atime)
 	}
-	if writer := int(e.Version.Device()); writer < len(d.policy.Devices) {
+	if writer := int(e.Writer()); writer < len(d.policy.Devices) {
 		info.Writer = d.policy.Users[d.policy.Devices[writer].User].Name
 	}
 	if name == "/" { // it has no entry of its own

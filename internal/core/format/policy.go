@@ -276,6 +276,9 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	codec.Int(c, &s.Time)
 }
 
+// MaxPurged is how many versions of files can ever be purged.
+const MaxPurged = 1 << 18
+
 // Edits change the policy. Each element replaces the one with its ID, or is
 // added if its ID is the next one.
 type Edits struct {
@@ -297,6 +300,10 @@ type Edits struct {
 
 	// Listeners, if not nil, replace the policy's.
 	Listeners *Listeners
+
+	Quotas []Quota
+	// Purged are root blocks that servers must erase. They are added to the policy's.
+	Purged []Hash
 }
 
 func (e *Edits) codeOptions(c *codec.Coder) {
@@ -304,7 +311,8 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 	hasDelivery := e.Delivery != nil
 	hasCharter := e.Charter != nil
 	hasListeners := e.Listeners != nil
-	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners)
+	hasSpace := len(e.Quotas) > 0 || len(e.Purged) > 0
+	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners, &hasSpace)
 	if hasSettings {
 		if c.Reading() {
 			e.Settings = new(Settings)
@@ -328,6 +336,17 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 			e.Listeners = new(Listeners)
 		}
 		e.Listeners.Code(c)
+	}
+	if hasSpace {
+		e.codeSpace(c)
+	}
+}
+
+func (e *Edits) codeSpace(c *codec.Coder) {
+	codec.List(c, &e.Quotas, MaxQuotas)
+	codec.List(c, &e.Purged, MaxPurged)
+	if len(e.Quotas) == 0 && len(e.Purged) == 0 {
+		c.Fail("an empty part of an amendment")
 	}
 }
 

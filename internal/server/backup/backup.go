@@ -103,6 +103,7 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	if err != nil {
 		return s, err
 	}
+	c.isPurged = l.Tip().State.Policy.IsPurged
 	members := l.Tip().State.Policy.Nodes
 	c.source = blockrpc.NewClient(endpoint, func() []format.Node { return members })
 	defer c.source.Close()
@@ -139,13 +140,14 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	for info := range store.All() {
 		store.Drop(info.Hash, c.began)
 	}
-	return s, j.compact(ctx, store)
+	return s, j.compact(ctx, store, c.isPurged)
 }
 
 // compact fails if it drops a damaged block, since all that it reads are blocks that the backup needs.
-func (j *Job) compact(ctx context.Context, store *pack.Store) error {
+func (j *Job) compact(ctx context.Context, store *pack.Store, isPurged func(format.Hash) bool) error {
 	before := store.Damaged()
-	err := store.Compact(ctx, func(context.Context, int) error { return ctx.Err() })
+	pace := func(context.Context, int) error { return ctx.Err() }
+	err := errors.Join(store.Compact(ctx, pace), store.Erase(ctx, isPurged, pace))
 	if dropped := store.Damaged() - before; dropped > 0 {
 		return errors.Join(err, fmt.Errorf("%d of the blocks in %s were damaged, so the backup lacks them: "+
 			"check that disk, and run the backup again to fetch them", dropped, j.Dir))
@@ -230,10 +232,11 @@ func (j *Job) fetchLedger(ctx context.Context, e *wire.Endpoint, nodes []format.
 
 // A copier fetches the blocks that the backup lacks, and claims the others.
 type copier struct {
-	job    *Job
-	store  *pack.Store
-	source *blockrpc.Client
-	began  time.Time
+	job      *Job
+	store    *pack.Store
+	source   *blockrpc.Client
+	began    time.Time
+	isPurged func(format.Hash) bool
 
 	blocks, bytes, missing atomic.Int64
 }
@@ -280,6 +283,9 @@ func (c *copier) copyAll(ctx context.Context, l *ledger.Ledger) error {
 }
 
 func (c *copier) copy(ctx context.Context, h format.Hash, needed bool) error {
+	if c.isPurged(h) { // another version had all of a purged one as a block
+		return nil
+	}
 	if c.store.Claim(h, time.Now().Add(time.Second)) {
 		return nil
 	}

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/gossip"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// startReporting has the client look for forks with the policy's listeners, until Close.
+func (c *Client) startReporting(o Options) {
+	// Not the client's own, which would show a job's token.
+	endpoint := sync.OnceValue(func() *wire.Endpoint { return wire.NewEndpoint(c.key, c.traffic.dialer(o.Dial)) })
+	c.report(endpoint, o.Dial == nil)
+}
+
+// replaceDevice also replaces the reporter that is bound to it.
+func (c *Client) replaceDevice(d *device.Device) {
+	c.reporter.Stop()
+	c.device = d
+	c.keys = newKeyring(c.keys.home, d, c.key)
+	c.report(c.reporter.Endpoint, c.reporter.SendsDatagrams)
+}
+
+func (c *Client) report(endpoint func() *wire.Endpoint, sendsDatagrams bool) {
+	bound := &Client{key: c.key, log: c.log, device: c.device, keys: c.keys} // its goroutine may outlive Stop
+	c.reporter = &gossip.Reporter{
+		Device: &gossiper{client: bound}, Endpoint: endpoint, Self: c.key.Public(), SendsDatagrams: sendsDatagrams,
+		TakeTurn: c.keys.home.TakeTurnToReport, Record: c.recordVerdict,
+		Trouble: func(err error) { c.log.Info("cannot look for forks", "error", err) },
+	}
+	c.reporter.Start()
+}
+
+func (g *gossiper) Receipt() *format.Receipt                 { return g.client.device.Receipt() }
+func (g *gossiper) UnsealedNote() string                     { return g.client.device.UnsealedNote() }
+func (g *gossiper) Place(r *format.Receipt) verify.Placement { return g.client.device.Place(r) }
+func (g *gossiper) KnownPolicy() *state.Policy               { return g.client.device.KnownPolicy() }
+func (g *gossiper) PolicyNews() <-chan struct{}              { return g.client.device.PolicyNews() }
+
+func (g *gossiper) ProveReceipt(ctx context.Context, r *format.Receipt) error {
+	return g.client.device.ProveReceipt(ctx, r)
+}
+
+func (g *gossiper) Warn(err error) { g.client.log.Warn("cannot look for forks", "error", err) }
+
+func (g *gossiper) Refresh(ctx context.Context) error { return g.client.device.Refresh(ctx) }
