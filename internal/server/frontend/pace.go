@@ -12,6 +12,10 @@ import (
 const (
 	pacePerDevice = 2500 * time.Nanosecond
 	maxCrowdPace  = 2 * time.Millisecond
+	// Devices that work seldom miss many epochs in between. Then the pace keeps
+	// a reply to about summariesPerTicket of them, as far as maxSparsePace allows.
+	summariesPerTicket = 56
+	maxSparsePace      = 4 * time.Millisecond
 	// An epoch may wait for this part of the time by which vouches are slower than they have been.
 	vouchDelayParts = 2
 	maxPace         = 12 * time.Millisecond
@@ -26,7 +30,8 @@ func (f *Frontend) adjustPace(now time.Time) {
 	var wanted time.Duration
 	if devices := max(f.atWork.last, len(f.atWork.devices)); devices >= crowdSessions {
 		forCrowd := min(time.Duration(devices)*pacePerDevice, maxCrowdPace)
-		wanted = max(forCrowd, min(f.delay.excess(now)/vouchDelayParts, maxPace))
+		forBytes := min(f.atWork.timeBetweenTickets()/summariesPerTicket, maxSparsePace, time.Duration(devices)*pacePerDevice)
+		wanted = max(forCrowd, forBytes, min(f.delay.excess(now)/vouchDelayParts, maxPace))
 	}
 	f.pace.Add(int64(wanted-f.Pace()) / 8)
 }
@@ -35,16 +40,26 @@ func (f *Frontend) adjustPace(now time.Time) {
 type crowd struct {
 	devices map[format.DeviceID]struct{}
 	since   time.Time
-	last    int // in the second before
+	tickets int
+
+	last, lastTickets int // in the second before
 }
 
 func (c *crowd) add(devices []format.DeviceID, now time.Time) {
 	if now.Sub(c.since) >= time.Second {
 		c.last = len(c.devices)
+		c.lastTickets = c.tickets
+		c.tickets = 0
 		c.devices = make(map[format.DeviceID]struct{}, c.last)
 		c.since = now
 	}
+	c.tickets += len(devices)
 	for _, d := range devices {
 		c.devices[d] = struct{}{}
 	}
+}
+
+// timeBetweenTickets returns the mean for one device.
+func (c *crowd) timeBetweenTickets() time.Duration {
+	return time.Duration(c.last) * time.Second / time.Duration(max(c.lastTickets, 1))
 }

@@ -209,7 +209,7 @@ func (f *Frontend) scheduleVouchers(now time.Time) {
 	}
 	f.seats = seats
 	f.lacksVouchers = len(seats) < need // so no vouch is coming
-	for _, s := range f.localActive { // first, since every save waits for them
+	for _, s := range f.localActive {   // first, since every save waits for them
 		if s.replyDue() {
 			s.wakeUp()
 		}

@@ -76,3 +76,18 @@ func TestASavesTicketDoesNotWaitForTheCrowd(t *testing.T) {
 		}
 	})
 }
+
+func TestDevicesThatWorkSeldomGetFewerEpochs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		c.delay = vouchDelay{}
+		for d := range format.DeviceID(12_000) {
+			time.Sleep(time.Second / 4000)
+			c.atWork.add([]format.DeviceID{d % 4000}, time.Now())
+			c.sample(time.Now())
+		}
+		if pace := c.Pace().Round(time.Millisecond); pace != maxSparsePace {
+			t.Errorf("the pace is %v", pace)
+		}
+	})
+}
