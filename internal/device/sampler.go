@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"math"
+	mathrand "math/rand/v2"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -31,6 +32,8 @@ const (
 	censusBeats    = 3
 	beatEvery      = time.Second
 	censusPatience = 2 * time.Minute
+	// A sample of this many is off by about a tenth, if a quarter of them are busy.
+	censusSample = 256
 
 	// Jumps are added up until they are this long or this old, and then picked from.
 	drawEpochs = 4 * runLength
@@ -177,13 +180,7 @@ func (s *sampler) count(c *verify.Client, now time.Time) {
 		s.chance = cmp.Or(s.chance, min(checksPerEpoch/float64(len(c.Policy.Devices)), s.affordable(), 1))
 		return
 	}
-	busy := 1.0
-	for id, size := range this.seen.All() {
-		isColleague := id != c.Device && c.Policy.Device(id) != nil
-		if isColleague && size > s.last.size && s.last.seen.At(id) >= s.last.since {
-			busy++
-		}
-	}
+	busy := 1 + s.last.busyColleagues(c, this.seen)
 	s.chance = min(checksPerEpoch/busy, s.affordable(), 1)
 	s.replayedBytes /= 2
 	s.replayedStructures /= 2
@@ -191,6 +188,31 @@ func (s *sampler) count(c *verify.Client, now time.Time) {
 	this.since = s.last.size
 	s.last = this
 	s.beats = 0
+}
+
+// busyColleagues counts those that a later tally shows to have kept working since a census. Where they are many, a sample will do.
+func (last *census) busyColleagues(c *verify.Client, seen format.Seen) (busy float64) {
+	isBusy := func(id format.DeviceID, size uint64) bool {
+		isColleague := id != c.Device && c.Policy.Device(id) != nil
+		return isColleague && size > last.size && last.seen.At(id) >= last.since
+	}
+	if devices := len(c.Policy.Devices); devices > 4*censusSample {
+		hits := 0
+		for range censusSample {
+			if id := format.DeviceID(mathrand.N(devices)); isBusy(id, seen.At(id)) {
+				hits++
+			}
+		}
+		if hits >= censusSample/4 {
+			return float64(hits*devices) / censusSample
+		}
+	}
+	for id, size := range seen.All() {
+		if isBusy(id, size) {
+			busy++
+		}
+	}
+	return busy
 }
 
 // weigh is given the epochs that a check has replayed. One user can give a few

@@ -146,3 +146,13 @@ func TestTheChanceFollowsTheSizeOfWitnesses(t *testing.T) {
 		t.Errorf("afterwards it is %v", s.chance)
 	}
 }
+
+func TestAHugeTeamsBusyDevicesAreCountedByASampleOnlyIfTheyAreMany(t *testing.T) {
+	for busy, tolerance := range map[format.DeviceID]float64{100: 0, 6000: 0.3} { // eight standard deviations
+		w := newWorkplace(8000)
+		w.work(5*time.Second, 5, 0, busy)
+		if counted := checksPerEpoch / w.chance; math.Abs(counted/float64(busy)-1) > tolerance {
+			t.Errorf("%v of %d are counted", counted, busy)
+		}
+	}
+}

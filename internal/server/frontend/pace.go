@@ -33,7 +33,8 @@ func (f *Frontend) adjustPace(now time.Time) {
 		forBytes := min(f.atWork.timeBetweenTickets()/summariesPerTicket, maxSparsePace, time.Duration(devices)*pacePerDevice)
 		wanted = max(forCrowd, forBytes, min(f.delay.excess(now)/vouchDelayParts, maxPace))
 	}
-	f.pace.Add(int64(wanted-f.Pace()) / 8)
+	step := wanted - f.Pace()
+	f.pace.Add(int64(max(step/2, step/8))) // it rises fast, since a burst is soon over
 }
 
 // A crowd counts the devices that have had tickets, at any node, second by second.
