@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -25,8 +27,9 @@ import (
 )
 
 var (
-	benchFiles = flag.Int("files", 200_000, "in the benchmark's tree")
-	benchSkew  = flag.Float64("skew", 6.6, "1 makes all files equally likely to be used")
+	benchFiles  = flag.Int("files", 200_000, "in the benchmark's tree")
+	benchSkew   = flag.Float64("skew", 6.6, "1 makes all files equally likely to be used")
+	benchMemory = flag.Int("tree-memory", 0, "bytes of memory for the benchmark's tree")
 	// -keep spares the next run filling the ledger; the time saved was not measured. It is off because it leaves a
 	// large folder, and each run then starts where the last one ended. Give it for repeated runs on millions of
 	// files. See journal/layers-on-disk.md.
@@ -91,7 +94,10 @@ func write(path format.Path) format.Change {
 }
 
 func (s *estate) entry(changes ...format.Change) ledger.Entry {
-	d := rand.IntN(benchDevices)
+	return s.entryOf(rand.IntN(benchDevices), changes...)
+}
+
+func (s *estate) entryOf(d int, changes ...format.Change) ledger.Entry {
 	s.count[d]++
 	u := fx.Update(s.Tip().State.Policy, changes...)
 	u.Device, u.Counter, u.Prev, u.Update.Time = format.DeviceID(d), s.count[d], s.last[d], time.Now().UnixNano()
@@ -113,12 +119,31 @@ func (s *estate) epoch(updates int) (entries []ledger.Entry) {
 }
 
 func (s *estate) apply(entries ...ledger.Entry) {
+	if status := s.try(entries...); status != format.OK {
+		panic(status)
+	}
+}
+
+// try returns the first entry's status.
+func (s *estate) try(entries ...ledger.Entry) format.Status {
 	s.index++
-	if e := s.Apply(s.index, []ledger.Item{{Entries: entries}})[0]; len(e.Counted) != len(entries) || e.Counted[0].Result.Status != format.OK {
-		panic("an update failed")
+	e := s.Apply(s.index, []ledger.Item{{Entries: entries}})[0]
+	if len(e.Counted) != len(entries) {
+		panic("an update has no place")
 	}
 	if s.Backlog() > 400_000 {
 		s.Checkpoint(nothing)
+	}
+	return e.Counted[0].Result.Status
+}
+
+// load uses one device, since the last updates of each never expire.
+func (s *estate) load(changes []format.Change) {
+	if status := s.try(s.entryOf(0, changes...)); status == format.TooLarge {
+		s.load(changes[:len(changes)/2])
+		s.load(changes[len(changes)/2:])
+	} else if status != format.OK {
+		panic(status)
 	}
 }
 
@@ -126,11 +151,19 @@ func (s *estate) fill() {
 	for _, dir := range s.dirs {
 		s.apply(s.entry(format.Change{Action: format.MakeDir, Path: dir, Name: noise(17 + rand.IntN(4)/3*16)}))
 	}
+	var pruning errgroup.Group
+	pruning.SetLimit(1)
+	defer pruning.Wait()
 	var changes []format.Change
 	for file := range *benchFiles {
 		if changes = append(changes, write(s.path(file))); len(changes) == 1000 || file == *benchFiles-1 {
-			s.apply(s.entry(changes...))
+			s.load(changes)
 			changes = nil
+		}
+		if file%2_000_000 == 1_999_999 { // or the epochs would take more disk than the tree
+			s.index++
+			s.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: s.Saved()}}})
+			pruning.TryGo(func() error { _, err := s.Prune(nothing); return err })
 		}
 	}
 }
@@ -169,7 +202,7 @@ func sample(name string) float64 {
 }
 
 func openEstate(b *testing.B) *estate {
-	s, o := new(estate), ledger.Options{Dir: cmp.Or(*benchDir, b.TempDir())}
+	s, o := new(estate), ledger.Options{Dir: cmp.Or(*benchDir, b.TempDir()), TreeMemory: *benchMemory}
 	s.blocks = newBlockStore()
 	o.Blocks = s.blocks.get
 	s.plan()
