@@ -6,14 +6,19 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// Every device at work is sent a summary of every epoch, hashes it and stores it, and five nodes exchange 30 messages for it. So a crowd gets
-// fewer epochs the larger it is, and fewer still while it is behind, which shows in its vouches.
-// journal/pins-at-the-nodes.md and journal/doing-less.md have the numbers.
+// A read waits for one epoch, and a save for two. But every device at work is sent a summary of every epoch, and five nodes exchange
+// 30 messages for it. So a crowd gets fewer epochs, and fewer still while it is short of CPU, which shows in how long its vouches take.
+// journal/the-pace-of-epochs.md has the numbers.
 const (
 	pacePerDevice = 2500 * time.Nanosecond
-	maxCrowdPace  = 4 * time.Millisecond
-	// An epoch may wait for this part of the time that it then takes to be vouched for.
-	vouchDelayParts = 8
+	maxCrowdPace  = 2 * time.Millisecond
+	// Devices that work seldom miss many epochs in between. Then the pace keeps
+	// a reply to about summariesPerTicket of them, as far as maxSparsePace allows.
+	summariesPerTicket = 56
+	maxSparsePace      = 4 * time.Millisecond
+	// An epoch may wait for this part of the time by which vouches are slower than they have been.
+	vouchDelayParts = 2
+	maxPace         = 12 * time.Millisecond
 )
 
 // Pace returns the least time between epochs that the clients call for.
@@ -24,30 +29,38 @@ func (f *Frontend) adjustPace(now time.Time) {
 	f.atWork.add(nil, now)
 	var wanted time.Duration
 	if devices := max(f.atWork.last, len(f.atWork.devices)); devices >= crowdSessions {
-		for _, then := range f.past[:len(f.past)-1] {
-			if then.due > f.vouched.Size && !f.lacksVouchers {
-				wanted += tickEvery / vouchDelayParts
-			}
-		}
-		wanted = max(wanted, min(time.Duration(devices)*pacePerDevice, maxCrowdPace))
+		forCrowd := min(time.Duration(devices)*pacePerDevice, maxCrowdPace)
+		forBytes := min(f.atWork.timeBetweenTickets()/summariesPerTicket, maxSparsePace, time.Duration(devices)*pacePerDevice)
+		wanted = max(forCrowd, forBytes, min(f.delay.excess(now)/vouchDelayParts, maxPace))
 	}
-	f.pace.Add(int64(wanted-f.Pace()) / 16)
+	step := wanted - f.Pace()
+	f.pace.Add(int64(max(step/2, step/8))) // it rises fast, since a burst is soon over
 }
 
 // A crowd counts the devices that have had tickets, at any node, second by second.
 type crowd struct {
 	devices map[format.DeviceID]struct{}
 	since   time.Time
-	last    int // in the second before
+	tickets int
+
+	last, lastTickets int // in the second before
 }
 
 func (c *crowd) add(devices []format.DeviceID, now time.Time) {
 	if now.Sub(c.since) >= time.Second {
 		c.last = len(c.devices)
+		c.lastTickets = c.tickets
+		c.tickets = 0
 		c.devices = make(map[format.DeviceID]struct{}, c.last)
 		c.since = now
 	}
+	c.tickets += len(devices)
 	for _, d := range devices {
 		c.devices[d] = struct{}{}
 	}
+}
+
+// timeBetweenTickets returns the mean for one device.
+func (c *crowd) timeBetweenTickets() time.Duration {
+	return time.Duration(c.last) * time.Second / time.Duration(max(c.lastTickets, 1))
 }

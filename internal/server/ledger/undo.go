@@ -239,6 +239,9 @@ func undoOfVersions(before *Epoch, epochs []*Epoch) (*undoLog, error) {
 			}
 			d.addEpoch(e, [2]format.Vector{before.State.Vector, e.State.Vector}, differ.Roots(filesRoot), differ.Roots(registryRoot))
 			differ.End()
+			if err := differ.Err(); err != nil {
+				return nil, err
+			}
 		}
 		before = e
 	}

@@ -51,6 +51,8 @@ type Config struct {
 	TreeMemory int
 	// WarmFor is how long history stays in every ledger, before it moves to the block store. The default is gc.DefaultWarmFor.
 	WarmFor time.Duration
+	// TreeCache is how many of those it aims to take: the rest of it is read from disk. The default is all.
+	TreeCache int
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
 
@@ -109,6 +111,9 @@ func Start(c Config) (_ *Node, err error) {
 	}()
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.TreeMemory = cmp.Or(c.TreeMemory, heap.NodeBudget().Tree)
+	if c.TreeCache == 0 || c.TreeMemory > 0 && c.TreeCache > c.TreeMemory {
+		c.TreeCache = c.TreeMemory
+	}
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
