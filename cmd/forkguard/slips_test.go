@@ -53,7 +53,7 @@ func TestErrorsHaveNoEscapedLineBreaksOfOurOwn(t *testing.T) {
 	s := newShell(t)
 	s.exits(2, "forkguard stauts", "did you mean stat or status?")
 	s.exits(2, "forkguard rule lst", "did you mean list")
-	for _, command := range []string{"du", "restore --at 1 --version 2 /f", "node backup"} {
+	for _, command := range []string{"dx", "restore --at 1 --version 2 /f", "node backup"} {
 		if said := s.exits(2, "forkguard "+command+" 2>&1"); strings.Contains(said, `\n`) {
 			t.Error(said)
 		}
