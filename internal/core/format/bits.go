@@ -1,6 +1,10 @@
 package format
 
-import "math/bits"
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
 
 // Deltas are strings of bits that fill each byte from the low end. The last is padded with zeros.
 
@@ -13,23 +17,35 @@ type bitWriter struct {
 	have int
 }
 
+func (w *bitWriter) grow(bits int) { w.out = slices.Grow(w.out, bits/8) }
+
 func (w *bitWriter) put(value uint64, width int) {
-	w.bits |= value & (1<<width - 1) << w.have
-	for w.have += width; w.have >= 8; w.have -= 8 {
-		w.out = append(w.out, byte(w.bits))
-		w.bits >>= 8
+	value &= 1<<width - 1
+	w.bits |= value << w.have
+	w.have += width
+	if w.have >= 64 {
+		w.out = binary.LittleEndian.AppendUint64(w.out, w.bits)
+		w.have -= 64
+		w.bits = value >> (width - w.have)
 	}
 }
 
 // gamma writes the Elias gamma code of a number that is not 0, and has at most maxWidth+1 bits.
 func (w *bitWriter) gamma(n uint64) {
 	width := bits.Len64(n) - 1
+	if 2*width < maxWidth {
+		w.put((n<<1|1)<<width, 2*width+1)
+		return
+	}
 	w.put(1<<width, width+1)
 	w.put(n, width)
 }
 
 func (w *bitWriter) bytes() []byte {
-	w.put(0, 7)
+	for ; w.have > 0; w.have -= min(w.have, 8) {
+		w.out = append(w.out, byte(w.bits))
+		w.bits >>= 8
+	}
 	return w.out
 }
 
@@ -51,7 +67,10 @@ func (r *bitReader) fill() {
 func (r *bitReader) done() bool { return r.failed || len(r.rest) == 0 && r.have < 8 && r.bits == 0 }
 
 func (r *bitReader) take(width int) uint64 {
-	if r.fill(); r.have < width {
+	if r.have < width {
+		r.fill()
+	}
+	if r.have < width {
 		r.failed = true
 		return 0
 	}
@@ -62,6 +81,12 @@ func (r *bitReader) take(width int) uint64 {
 }
 
 func (r *bitReader) gamma() uint64 {
+	if width := bits.TrailingZeros64(r.bits); 2*width < r.have { // all of it is at hand
+		low := r.bits >> (width + 1) & (1<<width - 1)
+		r.bits >>= 2*width + 1
+		r.have -= 2*width + 1
+		return 1<<width | low
+	}
 	r.fill()
 	width := bits.TrailingZeros64(r.bits)
 	if width > maxWidth {

@@ -37,6 +37,26 @@ type page[T cell] struct {
 // An editor lets a run of changes copy each page only once. With nil, each change copies.
 type editor struct{ _ byte }
 
+// A Run is one of changes to a vector and to seen sizes, which copies each page only once. Until
+// it ends, a copy of either is no snapshot, and must not be hashed. The zero value is ready.
+type Run struct{ by *editor }
+
+func (r *Run) editor() *editor {
+	if r.by == nil {
+		r.by = new(editor)
+	}
+	return r.by
+}
+
+// Count raises a counter by one.
+func (r *Run) Count(v *Vector, s Slot) { v.tree = v.tree.set(r.editor(), uint64(s), v.At(s)+1) }
+
+// See sets a device's seen size.
+func (r *Run) See(s *Seen, d DeviceID, size uint64) { s.tree = s.tree.set(r.editor(), uint64(d), size) }
+
+// End leaves all pages as they are for good. Any further change begins a new run.
+func (r *Run) End() { r.by = nil }
+
 // span returns how many low bits of an index vary within a page of a level.
 func span(level uint8) uint8 { return cellBits + branchBits*level }
 
@@ -72,6 +92,14 @@ func (p *page[T]) at(i uint64) (value T) {
 	return value
 }
 
+// editable returns p if the editor may change it, and otherwise a copy that it may.
+func (p *page[T]) editable(by *editor) *page[T] {
+	if by != nil && p.editor == by {
+		return p
+	}
+	return &page[T]{start: p.start, level: p.level, used: p.used, cells: slices.Clone(p.cells), children: p.children, editor: by}
+}
+
 // set returns the tree with one cell changed.
 func (p *page[T]) set(by *editor, i uint64, value T) *page[T] {
 	var zero T
@@ -82,9 +110,7 @@ func (p *page[T]) set(by *editor, i uint64, value T) *page[T] {
 		start := i >> cellBits << cellBits
 		return p.beside(by, &page[T]{start: start, used: 1 << (i - start), cells: []T{value}, editor: by})
 	}
-	if by == nil || p.editor != by {
-		p = &page[T]{start: p.start, level: p.level, used: p.used, cells: slices.Clone(p.cells), children: p.children, editor: by}
-	}
+	p = p.editable(by)
 	if p.level > 0 {
 		child := p.child(i)
 		if *child = (*child).set(by, i, value); *child == nil {
@@ -147,13 +173,8 @@ func (p *page[T]) walk(old *page[T], yield func(uint64, T) bool) bool {
 	if old == p {
 		return true
 	}
-	rest := p.used
-	for _, value := range p.cells {
-		i := p.start + uint64(bits.TrailingZeros32(rest))
-		if old.at(i) != value && !yield(i, value) {
-			return false
-		}
-		rest &= rest - 1
+	if p.level == 0 {
+		return p.walkCells(old.leaf(p.start), yield)
 	}
 	for _, child := range p.children {
 		if !child.walk(old, yield) {
@@ -161,6 +182,94 @@ func (p *page[T]) walk(old *page[T], yield func(uint64, T) bool) bool {
 		}
 	}
 	return true
+}
+
+// walkCells is walk for two pages of cells that have the same start. The old one may be nil.
+func (p *page[T]) walkCells(old *page[T], yield func(uint64, T) bool) bool {
+	var before [1 << cellBits]T
+	old.spread(&before)
+	rest := p.used
+	for _, value := range p.cells {
+		offset := bits.TrailingZeros32(rest)
+		if before[offset] != value && !yield(p.start+uint64(offset), value) {
+			return false
+		}
+		rest &= rest - 1
+	}
+	return true
+}
+
+// spread puts each cell of a page, which may be nil, at its offset.
+func (p *page[T]) spread(all *[1 << cellBits]T) {
+	if p == nil {
+		return
+	}
+	rest := p.used
+	for _, value := range p.cells {
+		all[bits.TrailingZeros32(rest)] = value
+		rest &= rest - 1
+	}
+}
+
+// A sweep changes cells in rising order, and goes down the tree only once for each page. It sets none to zero.
+type sweep[T cell] struct {
+	tree   *page[T]
+	by     *editor
+	isOpen bool
+	start  uint64
+	cells  [1 << cellBits]T // of the page that is open
+}
+
+func newSweep[T cell](tree *page[T]) sweep[T] { return sweep[T]{tree: tree, by: new(editor)} }
+
+// cell returns the one at an index, to be changed before the next call.
+func (s *sweep[T]) cell(i uint64) *T {
+	if start := i >> cellBits << cellBits; !s.isOpen || start != s.start {
+		s.open(start)
+	}
+	return &s.cells[i%uint64(len(s.cells))]
+}
+
+func (s *sweep[T]) open(start uint64) {
+	s.finish()
+	s.isOpen = true
+	s.start = start
+	clear(s.cells[:])
+	s.tree.leaf(start).spread(&s.cells)
+}
+
+// finish returns the tree with all the changes so far.
+func (s *sweep[T]) finish() *page[T] {
+	if !s.isOpen {
+		return s.tree
+	}
+	s.isOpen = false
+	var zero T
+	leaf, count := &page[T]{start: s.start}, 0
+	for offset, value := range s.cells {
+		if value != zero {
+			leaf.used |= 1 << offset
+			s.cells[count] = value
+			count++
+		}
+	}
+	leaf.cells = slices.Clone(s.cells[:count])
+	s.tree = s.tree.withLeaf(s.by, leaf)
+	return s.tree
+}
+
+// withLeaf returns the tree with a page of cells added or replaced.
+func (p *page[T]) withLeaf(by *editor, leaf *page[T]) *page[T] {
+	if p == nil || !p.covers(leaf.start) {
+		return p.beside(by, leaf)
+	}
+	if p.level == 0 {
+		return leaf
+	}
+	p = p.editable(by)
+	child := p.child(leaf.start)
+	*child = (*child).withLeaf(by, leaf)
+	return p
 }
 
 // hash is zeros for a tree of no cells.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math/bits"
+	"sync"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 )
@@ -151,30 +152,53 @@ func (t Tally) Since(old Tally, oldSize, has uint64) TallyDelta {
 	}
 	d.Dropped = dropped.bytes()
 	d.Listed = listed.bytes()
-	d.setSeen(t.Seen.tree.since(old.Seen.tree))
+	d.setSeen(t.Seen.tree, old.Seen.tree)
 	return d
 }
 
-func (d *TallyDelta) setSeen(changes iter.Seq2[uint64, uint64]) {
-	var all [][2]uint64
-	for device, size := range changes {
-		all = append(all, [2]uint64{device, size})
-		d.Top = max(d.Top, size)
+// For returns d without the roots that the tally of size has holds already. That is no older than d.From.
+func (d TallyDelta) For(has uint64) TallyDelta {
+	lacking := 0
+	for r := newRisingReader(d.Listed); !r.done(); {
+		if r.next() >= has {
+			lacking++
+		}
 	}
+	d.Roots = d.Roots[max(len(d.Roots)-lacking, 0):]
+	return d
+}
+
+func (d *TallyDelta) setSeen(tree, old *page[uint64]) {
+	changes := seenChangePool.Get().(*[]seenChange)
+	defer seenChangePool.Put(changes)
+	all, top := (*changes)[:0], uint64(0)
+	tree.walk(old, func(device, size uint64) bool {
+		all = append(all, seenChange{device, size})
+		top = max(top, size)
+		return true
+	})
+	*changes = all
 	widths := 0
 	for _, change := range all {
-		widths += bits.Len64(d.Top - change[1])
+		widths += bits.Len64(top - change.size)
 	}
-	d.LowBits = uint8(widths / (len(all) + 1))
+	lowBits := widths / (len(all) + 1)
 	var w risingWriter
+	w.grow(len(all) * (lowBits + 4))
 	for _, change := range all {
-		below := d.Top - change[1]
-		w.next(change[0])
-		w.gamma(below>>d.LowBits + 1)
-		w.put(below, int(d.LowBits))
+		below := top - change.size
+		w.next(change.device)
+		w.gamma(below>>lowBits + 1)
+		w.put(below, lowBits)
 	}
+	d.Top = top
+	d.LowBits = uint8(lowBits)
 	d.Seen = w.bytes()
 }
+
+type seenChange struct{ device, size uint64 }
+
+var seenChangePool = sync.Pool{New: func() any { return new([]seenChange) }}
 
 var errTallyDelta = errors.New("malformed tally")
 
@@ -184,10 +208,10 @@ func (t Tally) Plus(d *TallyDelta) (Tally, error) {
 	if !ok || d.Top > MaxHistory || d.LowBits > maxWidth {
 		return Tally{}, errTallyDelta
 	}
-	seen, by := t.Seen.tree, new(editor)
 	if d.From == 0 {
-		seen = nil
+		t.Seen = Seen{}
 	}
+	seen := newSweep(t.Seen.tree)
 	for r := newRisingReader(d.Seen); !r.done(); {
 		device := r.next()
 		high := r.gamma() - 1
@@ -195,9 +219,9 @@ func (t Tally) Plus(d *TallyDelta) (Tally, error) {
 		if r.failed || device >= MaxDevices || high > d.Top>>d.LowBits || below >= d.Top {
 			return Tally{}, errTallyDelta
 		}
-		seen = seen.set(by, device, d.Top-below)
+		*seen.cell(device) = d.Top - below
 	}
-	return Tally{pins, Seen{seen}}, nil
+	return Tally{pins, Seen{seen.finish()}}, nil
 }
 
 func (d *TallyDelta) applyToPins(old Pins) (Pins, bool) {

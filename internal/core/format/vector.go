@@ -12,12 +12,14 @@ import (
 type Vector struct{ tree *page[uint32] }
 
 // VectorOf returns the vector whose first slots hold some counters.
-func VectorOf(counters ...uint32) (v Vector) {
-	by := new(editor)
+func VectorOf(counters ...uint32) Vector {
+	all := newSweep[uint32](nil)
 	for s, n := range counters {
-		v.tree = v.tree.set(by, uint64(s), n)
+		if n > 0 {
+			*all.cell(uint64(s)) = n
+		}
 	}
-	return v
+	return Vector{all.finish()}
 }
 
 // A Slot is a place in the vector.
@@ -84,12 +86,16 @@ type VectorDelta []byte
 const MaxDelta = 9 * MaxDevices
 
 // Delta returns what leads from the zero vector to v.
-func (v Vector) Delta() VectorDelta {
+func (v Vector) Delta() VectorDelta { return v.DeltaFrom(Vector{}) }
+
+// DeltaFrom returns what leads to v from a vector that it covers.
+func (v Vector) DeltaFrom(old Vector) VectorDelta {
 	var w risingWriter
-	for s, n := range v.All() {
-		w.next(uint64(s))
-		w.gamma(uint64(n))
-	}
+	v.tree.walk(old.tree, func(slot uint64, n uint32) bool {
+		w.next(slot)
+		w.gamma(uint64(n - old.tree.at(slot)))
+		return true
+	})
 	return w.bytes()
 }
 
@@ -97,16 +103,20 @@ var errDelta = errors.New("malformed vector delta")
 
 // Plus returns a new vector: v with each counter raised as d says.
 func (v Vector) Plus(d VectorDelta) (Vector, error) {
-	by := new(editor)
+	if len(d) == 0 {
+		return v, nil
+	}
+	all := newSweep(v.tree)
 	for r := newRisingReader(d); !r.done(); {
 		slot := r.next()
-		n := uint64(v.tree.at(slot)) + r.gamma()
+		counter := all.cell(slot)
+		n := uint64(*counter) + r.gamma()
 		if r.failed || slot >= uint64(DeviceID(MaxDevices).Slot()) || n > math.MaxUint32 {
 			return Vector{}, errDelta
 		}
-		v.tree = v.tree.set(by, slot, uint32(n))
+		*counter = uint32(n)
 	}
-	return v, nil
+	return Vector{all.finish()}, nil
 }
 
 // Rise returns how much one counter rose. It reads no further than that slot.

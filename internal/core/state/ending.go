@@ -5,7 +5,7 @@ import "forkguard.dev/forkguard/internal/core/format"
 // see takes a device's word that it has had a head of some size.
 func (e *EpochBuilder) see(d format.DeviceID, size uint64) {
 	if size > e.Tally.Seen.At(d) {
-		e.Tally.Seen = e.Tally.Seen.Raise(d, size)
+		e.run.See(&e.Tally.Seen, d, size)
 		e.Advanced = append(e.Advanced, d)
 	}
 }
@@ -82,6 +82,7 @@ func (e *EpochBuilder) endBeforePins(tickets format.Hash) (format.Header, format
 }
 
 func (e *EpochBuilder) endStructures(tickets format.Hash) (format.Header, format.MerkleList) {
+	e.run.End()
 	list, h := format.NewMerkleList(e.leaves), e.header
 	h.Counted, h.Tickets = list.Root(), tickets
 	if len(e.leaves) > 0 {

@@ -27,6 +27,11 @@ var sharedCacheBytes = heap.Buffer(64<<20, 4<<20)
 // get returns the value for a key. Callers who overlap share one call of build,
 // which also gives its size.
 func (m *sharedCache[K, V]) get(k K, build func() (V, int, error)) (V, error) {
+	return m.getWithin(sharedCacheBytes, k, build)
+}
+
+// getWithin is get for a cache with a limit of its own.
+func (m *sharedCache[K, V]) getWithin(limit int, k K, build func() (V, int, error)) (V, error) {
 	m.mu.Lock()
 	if m.values == nil {
 		m.values = map[K]*sharedValue[V]{}
@@ -34,7 +39,7 @@ func (m *sharedCache[K, V]) get(k K, build func() (V, int, error)) (V, error) {
 	if m.values[k] == nil {
 		m.values[k] = &sharedValue[V]{get: sync.OnceValues(func() (V, error) {
 			v, bytes, err := build()
-			m.finish(k, bytes, err)
+			m.finish(k, bytes, limit, err)
 			return v, err
 		})}
 	}
@@ -44,14 +49,14 @@ func (m *sharedCache[K, V]) get(k K, build func() (V, int, error)) (V, error) {
 	return entry.get()
 }
 
-func (m *sharedCache[K, V]) finish(k K, bytes int, err error) {
+func (m *sharedCache[K, V]) finish(k K, bytes, limit int, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err != nil {
 		delete(m.values, k)
 		return
 	}
-	m.shrink(sharedCacheBytes)
+	m.shrink(limit)
 	m.values[k].bytes, m.bytes, m.order = bytes, m.bytes+bytes, append(m.order, k)
 }
 

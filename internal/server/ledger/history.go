@@ -110,6 +110,12 @@ func (l *Ledger) delta(from, to uint64) (format.VectorDelta, bool) {
 	if from <= first {
 		return nil, false
 	}
+	if from == to {
+		return nil, true
+	}
+	if old, now := l.inMemory(from-1).State, l.inMemory(to-1).State; old != nil && now != nil {
+		return now.Vector.DeltaFrom(old.Vector), true
+	}
 	rises := make([]uint32, format.DeviceID(len(l.tip().State.Policy.Devices)).Slot())
 	for _, e := range l.recent[from-first : to-first] {
 		for _, slot := range e.raised {

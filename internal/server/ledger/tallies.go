@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math/bits"
+
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 )
@@ -14,6 +16,8 @@ const (
 	// windowTallies times the bytes of that, and at least minWindowBytes.
 	windowTallies  = 4
 	minWindowBytes = 1 << 10
+	// tallyDeltaBytes of deltas are kept for other devices.
+	tallyDeltaBytes = 2 << 20
 )
 
 // storedTally returns that of a checkpoint. Those from before there were pins have none.
@@ -90,6 +94,28 @@ func (l *Ledger) tallyBefore(size uint64) (format.Tally, uint64) {
 	return format.Tally{}, 0
 }
 
+// A tallySpan names a delta.
+type tallySpan struct {
+	from uint64
+	to   format.Head
+}
+
+// tallyDelta returns what leads from the tally of one size to that of a larger one. It starts up to a quarter
+// earlier, at a round size. So the devices that come back together share the work, whenever each of them left.
+func (l *Ledger) tallyDelta(has, to uint64) (*format.TallyDelta, error) {
+	step := uint64(1) << bits.Len64((to-has)/8)
+	old, from := l.tallyBefore(has - has%step)
+	if from == 0 {
+		old, from = l.tallyBefore(has)
+	}
+	shared, err := l.tallyDeltas.getWithin(tallyDeltaBytes, tallySpan{from, l.Head(to)}, func() (format.TallyDelta, int, error) {
+		tally, err := l.tallyAt(to)
+		d := tally.Since(old, from, from)
+		return d, minWindowBytes + len(d.Seen) + pinBytes*len(d.Roots), err
+	})
+	return new(shared.For(has)), err
+}
+
 // hasSummaries reports whether those of all epochs from a number on are in memory.
 func (l *Ledger) hasSummaries(from uint64) bool {
 	l.mu.RLock()
@@ -120,12 +146,10 @@ func (l *Ledger) appendSummaries(summaries []format.Summary, from, to uint64) ([
 func (b *replyBuilder) window(c *Cursor, plan *Plan) (err error) {
 	builder := plan.Builder
 	if b.wantsTally(plan.NewTally) {
-		tally, err := b.tallyAt(b.jumped)
+		b.Tally, err = b.tallyDelta(b.old.TallySize, b.jumped)
 		if err != nil {
 			return err
 		}
-		old, oldSize := b.tallyBefore(b.old.TallySize)
-		b.Tally = new(tally.Since(old, oldSize, b.old.TallySize))
 	}
 	if b.Tally != nil || len(b.Epochs) > 0 {
 		c.TallySize = b.size()
