@@ -82,8 +82,8 @@ type Invite struct {
 	charter *format.Charter
 }
 
-// An invitation names only a few servers, to stay short.
-const maxInvited = 8
+// An invitation names this many servers at most, to stay short. All who share it, or a token, fetch the policy from those.
+const maxInvited = 64
 
 const invitationVersion = 2
 

@@ -9,7 +9,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 )
 
@@ -162,7 +161,7 @@ func (c *Client) lastChangeOfTags(ctx context.Context, p *state.Policy, tags for
 	if last == 0 {
 		return 0, nil, nil
 	}
-	before, err = verify.OldPolicy(amendments, p.FS, amendments[last].Prev)
+	before, err = p.Earlier(amendments[last].Prev, amendments)
 	return amendments[last].Position.Epoch, before, err
 }
 

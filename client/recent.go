@@ -9,7 +9,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 )
 
@@ -122,7 +121,7 @@ func (s *pathDecrypter) earlierPolicy(ctx context.Context, number int) (*state.P
 	if err != nil {
 		return nil, err
 	}
-	s.earlier, err = verify.OldPolicy(amendments, s.policy.FS, s.policy.Versions[number].Hash)
+	s.earlier, err = s.policy.Earlier(s.policy.Versions[number].Hash, amendments)
 	return s.earlier, err
 }
 

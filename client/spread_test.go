@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
-// An invitation names the first eight nodes, and the leader is among them.
+// The invitation names only the first eight nodes, and the leader is among them.
 func TestClientsSpreadOverAllNodesButTheLeader(t *testing.T) {
 	const nodes, invited = 12, 8
 	var users []string
@@ -16,6 +17,9 @@ func TestClientsSpreadOverAllNodesButTheLeader(t *testing.T) {
 		users = append(users, fmt.Sprint("user", i))
 	}
 	c := inproc.Start(t, nodes, users...)
+	for _, name := range users[1:] {
+		check(client.Accept(c.Home(name), c.Client(users[0]).InvitationToFirst(invited)))
+	}
 	for deadline := time.Now().Add(45 * time.Second); ; time.Sleep(100 * time.Millisecond) {
 		for _, name := range users {
 			if _, err := c.Client(name).Stat(t.Context(), "/"); err != nil {

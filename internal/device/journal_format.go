@@ -15,8 +15,7 @@ import (
 // The journal is a file of records, each a length, a checksum and a body. The
 // first holds an entry with all of the memory. Each later one holds an addition,
 // and follows the file's marker. When the journal grows long it is replaced by one
-// record that says the same. The policy, which is large and rarely changes, is in
-// a file named by its hash.
+// record that says the same. For the policy, see journal_policy.go.
 const (
 	journalFile    = "journal"
 	policyPrefix   = "policy-"
@@ -43,6 +42,8 @@ type journalEntry struct {
 
 	Window verify.WindowDelta
 	Rise   *vectorRise // takes the place of Vector in all but a file's first entry
+
+	Amendments []format.Amendment // that neither the policy's file nor an earlier entry has
 }
 
 // A vectorRise leads from the last entry's vector to that of a later head.
@@ -92,7 +93,11 @@ func (e *journalEntry) Code(c *codec.Coder) {
 	codec.Option(c, &e.Identity)
 	codec.Option(c, &e.PendingNotes)
 	codec.List(c, &e.Signed, 2*wire.MaxWindow)
-	c.Bool(&e.Dropped)
+	hasAmendments := len(e.Amendments) > 0
+	c.Flags(&e.Dropped, &hasAmendments)
+	if hasAmendments {
+		codec.List(c, &e.Amendments, format.MaxDevices)
+	}
 	if e.Version >= 2 {
 		c.Bytes(&e.Marker, markerSize)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -40,6 +41,8 @@ type replay struct {
 	memory    *verify.DurableState
 	unsettled []*wire.Request
 	version   uint8
+
+	amendments []format.Amendment
 
 	synced   verify.Progress // of the last entry that a sync mark covers
 	unsynced []endedEntry
@@ -175,6 +178,7 @@ func (r *replay) apply(e *journalEntry) (err error) {
 	m := r.memory
 	m.Progress = e.Progress
 	m.Copied = e.Copied
+	r.amendments = append(r.amendments, e.Amendments...)
 	m.OthersRenamed = e.OthersRenamed
 	if e.Version < 5 { // it did not keep track
 		m.OthersRenamed = m.Head.Header.Number + 1

@@ -132,8 +132,8 @@ func (d *Device) Succeed(ctx context.Context, next *Device, folder string) (*Dev
 		return nil, fmt.Errorf("recovering: %w", err)
 	}
 	recovered, err := Open(d.config)
-	if err == nil && d.journal.policy != next.journal.policy {
-		os.Remove(d.journal.policyPath(d.journal.policy))
+	if err == nil && d.journal.policy.hash != next.journal.policy.hash {
+		os.Remove(d.journal.policyPath(d.journal.policy.hash))
 	}
 	return recovered, err
 }

@@ -1,6 +1,10 @@
 package format
 
-import "forkguard.dev/forkguard/internal/core/codec"
+import (
+	"bytes"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+)
 
 // Each kind of thing in the policy is numbered from 0 in the order in which it
 // was added. Numbers are never reused.
@@ -297,6 +301,17 @@ type Edits struct {
 
 	// Listeners, if not nil, replace the policy's.
 	Listeners *Listeners
+}
+
+// IsOnlyAboutPeople reports whether the edits change nothing but users and devices.
+func (e *Edits) IsOnlyAboutPeople() bool {
+	rest := *e
+	rest.Users = nil
+	rest.Devices = nil
+	rest.Delivery = nil
+	var isEmpty bool
+	codec.Borrow(nil, &rest, func(b []byte) { isEmpty = len(bytes.TrimLeft(b, "\x00")) == 0 })
+	return isEmpty
 }
 
 func (e *Edits) codeOptions(c *codec.Coder) {

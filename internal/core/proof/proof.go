@@ -31,7 +31,10 @@ const (
 // through Epochs, which the client replays. Either part may be missing.
 // Summaries lead on from there to the receipt, on nobody's word.
 type Reply struct {
-	Amendments   []format.Amendment // those made between the old head and the last step
+	Amendments []format.Amendment // those made between the old head and the last step
+	// EncodedAmendments, if a sender sets it, has their bytes.
+	EncodedAmendments []byte
+
 	Steps        []Step
 	Vouches      []VouchProof
 	Attestations TimeAttestations // in place of vouches, if the last step is the horizon
@@ -68,7 +71,7 @@ type Reply struct {
 }
 
 func (r *Reply) Code(c *codec.Coder) {
-	codec.List(c, &r.Amendments, format.MaxDevices)
+	CodeAmendments(c, &r.Amendments, r.EncodedAmendments)
 	codec.List(c, &r.Steps, maxNamed+1)
 	if codec.List(c, &r.Vouches, format.MaxVouchers); len(r.Vouches) == 0 {
 		r.Attestations.Code(c)
@@ -295,4 +298,14 @@ func (d *Divergence) Code(c *codec.Coder) {
 	codec.Option(c, &d.Consistency)
 	codec.Option(c, &d.Probed)
 	d.Ticket.Code(c)
+}
+
+// CodeAmendments codes a list of them. A writer that has their bytes may give those too.
+func CodeAmendments(c *codec.Coder, list *[]format.Amendment, encoded []byte) {
+	if encoded == nil {
+		codec.List(c, list, format.MaxDevices)
+		return
+	}
+	codec.Uint(c, new(uint64(len(*list))))
+	c.Fixed(encoded)
 }

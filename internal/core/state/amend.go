@@ -26,7 +26,7 @@ func GenesisPolicy(a *format.Amendment) (*Policy, error) {
 	if err := p.editUnderCharter(a); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(p.check(), p.authorised(a)); err != nil {
+	if err := cmp.Or(p.check(), p.indexPeople(), p.authorised(a)); err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -34,21 +34,68 @@ func GenesisPolicy(a *format.Amendment) (*Policy, error) {
 
 // Amend returns the policy after some amendments, each of which must follow
 // the last and be signed by one of the administrators that it left, or by the bearer of its charter.
+//
+// An amendment's signature covers the bodies of all before it. So under a charter, only each signer's last one is checked:
+// if that key is honest, it signed on top of a true chain, and if not, it could have signed its earlier ones too.
+// So it takes Earlier, and not Amend, to make a policy of only the first few of them.
 func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 	if len(amendments) == 0 {
 		return p, nil
 	}
-	next := *p
-	next.Nodes, next.Groups, next.Users = slices.Clone(p.Nodes), slices.Clone(p.Groups), slices.Clone(p.Users)
-	next.Devices, next.Rules, next.Keys = slices.Clone(p.Devices), slices.Clone(p.Rules), slices.Clone(p.Keys)
-	next.Snapshots = slices.Clone(p.Snapshots)
-	next.Versions = slices.Clone(p.Versions)
+	lastBy := map[format.DeviceID]*format.Amendment{}
+	for i := range amendments {
+		lastBy[amendments[i].Signer] = &amendments[i]
+	}
+	next, err := p.amend(amendments, func(before *Policy, a *format.Amendment) error {
+		isCovered := lastBy[a.Signer] != a && before.Charter != nil && a.Charter == nil // notes carry the others by themselves
+		if isCovered && before.Administers(a.Signer) {
+			return nil
+		}
+		return before.authorised(a)
+	})
+	if err == nil {
+		err = next.indexPeople()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// AmendAgain is Amend for amendments that it has taken before. The caller makes sure of that by the new policy's hash.
+func (p *Policy) AmendAgain(amendments ...format.Amendment) (*Policy, error) {
+	if len(amendments) == 0 {
+		return p, nil
+	}
+	return p.amend(amendments, func(*Policy, *format.Amendment) error { return nil })
+}
+
+var errNoVersion = errors.New("the amendments do not lead to that version of the policy")
+
+// Earlier returns the version of p that has a hash, given the amendments from the genesis to there.
+func (p *Policy) Earlier(h format.Hash, amendments []format.Amendment) (*Policy, error) {
+	number := slices.IndexFunc(p.Versions, func(v Version) bool { return v.Hash == h })
+	if number < 0 || number >= len(amendments) {
+		return nil, errNoVersion
+	}
+	old, err := GenesisPolicy(&amendments[0])
+	if err == nil {
+		old, err = old.AmendAgain(amendments[1 : number+1]...)
+	}
+	if err != nil || old.Hash != h {
+		return nil, errNoVersion
+	}
+	return old, nil
+}
+
+func (p *Policy) amend(amendments []format.Amendment, authorise func(*Policy, *format.Amendment) error) (*Policy, error) {
+	next := p.editable(amendments)
 	for i := range amendments {
 		a := &amendments[i]
 		if a.Number != next.Number+1 || a.Prev != next.Hash || a.Position.Epoch < next.LastAmendedIn() {
 			return nil, ErrStaleAmendment
 		}
-		if err := next.authorised(a); err != nil {
+		if err := authorise(next, a); err != nil {
 			return nil, err
 		}
 		if err := next.editUnderCharter(a); err != nil {
@@ -61,7 +108,7 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 	if err := next.check(); err != nil {
 		return nil, err
 	}
-	return &next, nil
+	return next, nil
 }
 
 // ErrNotAdmin means that no administrator signed an amendment.
@@ -211,14 +258,11 @@ func (p *Policy) check() error {
 		return errors.New("the last administrator cannot be removed")
 	case !slices.ContainsFunc(p.Nodes, isActive):
 		return errors.New("the last node cannot be removed")
-	case repeats(p.Users, func(u *format.User) string { return u.Name }):
-		return errors.New("two users have one name")
+	case p.ruled != nil: // only users and devices have changed: see editable
+		p.countVouching()
+		return nil
 	case repeats(p.Groups, func(g *format.Group) string { return g.Name }):
 		return errors.New("two groups have one name")
-	case repeats(p.Devices, func(d *format.Device) format.PublicKey { return d.Key }):
-		return errors.New("two devices have one key")
-	case p.repeatsDeviceName():
-		return fmt.Errorf("two devices of one user have one name: %w", ErrIdentity)
 	case repeats(p.Nodes, func(n *format.Node) format.PublicKey { return n.Key }):
 		return errors.New("two nodes have one key")
 	}
@@ -245,15 +289,6 @@ func (p *Policy) checkRules() error {
 		}
 	}
 	return nil
-}
-
-func (p *Policy) repeatsDeviceName() bool {
-	type fullName struct {
-		user format.UserID
-		name string
-	}
-	admitted := slices.DeleteFunc(slices.Clone(p.Devices), func(d format.Device) bool { return d.Revoked })
-	return repeats(admitted, func(d *format.Device) fullName { return fullName{d.User, d.Name} })
 }
 
 func repeats[T any, K comparable](list []T, key func(*T) K) bool {

@@ -36,6 +36,10 @@ type Policy struct {
 	// Versions has one element for each amendment, the first included.
 	Versions []Version
 
+	backings     backings
+	people       peopleIndex
+	countedUsers int // for vouching
+
 	ruled    *ruledDir
 	vouching int // how many users may vouch
 }
@@ -191,13 +195,16 @@ func (p *Policy) LinkClaim(l *format.ChainLink) format.Claim {
 	return l.ClaimAt(p.FS, p.Rules[l.Rule].Path)
 }
 
-func (p *Policy) index() error {
-	p.vouching = 0
-	for user := range p.Users {
-		if p.MayVouch(format.UserID(user)) {
+func (p *Policy) countVouching() {
+	for ; p.countedUsers < len(p.Users); p.countedUsers++ {
+		if p.MayVouch(format.UserID(p.countedUsers)) {
 			p.vouching++
 		}
 	}
+}
+
+func (p *Policy) index() error {
+	p.countVouching()
 	p.ruled = &ruledDir{}
 	for i := range p.Rules {
 		r, d := &p.Rules[i], p.ruled

@@ -46,7 +46,9 @@ func (p *Policy) HasVersion(number uint64, hash format.Hash) bool {
 // Preview returns the policy that an amendment with no place yet would give. Its
 // hash is not the one that apply will give it.
 func (p *Policy) Preview(a *format.Amendment) (*Policy, error) {
-	return p.Amend(a.At(format.Position{Epoch: p.LastAmendedIn()}))
+	trial := *p
+	trial.backings = backings{} // their room is for the amendment that applies
+	return trial.Amend(a.At(format.Position{Epoch: p.LastAmendedIn()}))
 }
 
 // position returns that of an amendment which is applied next. It covers the whole

@@ -38,7 +38,7 @@ func (a *Alarm) Check() (*Finding, error) {
 	newest = withNodes(newest, a.ForeignNodes(newest))
 	f := &Finding{Policy: newest}
 	policies := func(h format.Hash) *state.Policy {
-		p, _ := OldPolicy(a.Amendments, fs, h)
+		p, _ := newest.Earlier(h, a.Amendments)
 		return p
 	}
 	f.Nodes, err = e.Check(policies, newest)

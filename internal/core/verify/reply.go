@@ -404,7 +404,10 @@ func OldState(a *proof.OldState, head format.Head, size uint64, policy *state.Po
 // OldPolicy returns the version of a file system's policy that has a hash,
 // given its amendments from the genesis on.
 func OldPolicy(amendments []format.Amendment, fs, h format.Hash) (*state.Policy, error) {
-	last := slices.IndexFunc(amendments, func(a format.Amendment) bool { return a.Hash() == h })
+	last := len(amendments) - 1
+	for last >= 0 && amendments[last].Hash() != h {
+		last--
+	}
 	if last < 0 {
 		return nil, badProof("no amendment leads to an old epoch's policy")
 	}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"sort"
+
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
@@ -116,16 +118,11 @@ func (v *Vouches) Code(c *codec.Coder)    { codec.List(c, (*[]format.Vouch)(v), 
 // pageBytes is how many bytes of amendments an answer holds at most.
 const pageBytes = MaxFrame - 1<<20
 
-// FirstPage returns as many of the first amendments as fit in one answer.
-func (a Amendments) FirstPage() Amendments {
-	size := 0
-	for i := range a {
-		size += len(codec.Encode(&a[i]))
-		if size > pageBytes {
-			return a[:i]
-		}
-	}
-	return a
+// FirstPage returns as many of the first amendments as fit in one answer, to be read as Amendments. encoded gives the bytes of some of them.
+func FirstPage(all []format.Amendment, encoded func([]format.Amendment) []byte) codec.Value {
+	page := all[:sort.Search(len(all), func(i int) bool { return len(encoded(all[:i+1])) > pageBytes })]
+	data := encoded(page)
+	return codec.Func(func(c *codec.Coder) { proof.CodeAmendments(c, &page, data) })
 }
 
 // MayBeCut reports whether a page is so large that the next amendment may not have fitted. Each came in a request.

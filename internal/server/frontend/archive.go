@@ -182,8 +182,7 @@ func (f *Frontend) amendments(r wire.Range) (codec.Value, error) {
 			return nil, err
 		}
 	}
-	amendments := wire.Amendments(f.Ledger.Amendments(r.From, r.To)).FirstPage()
-	return &amendments, nil
+	return wire.FirstPage(f.Ledger.Amendments(r.From, r.To), f.Ledger.EncodedAmendments), nil
 }
 
 func (f *Frontend) look(l ledger.Archive, request []byte) (codec.Value, error) {

@@ -166,7 +166,7 @@ func (g *Caller) checkCall(kind wire.Kind, request []byte) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch _, enrolled := f.devices[g.conn.Peer]; {
+	switch _, enrolled := f.tip.State.Policy.Enrolled(g.conn.Peer); {
 	case g.job == nil && !enrolled:
 		return wire.ErrNotEnrolled
 	case g.dismissal != "":

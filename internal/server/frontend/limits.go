@@ -188,7 +188,7 @@ func (s *userLimits) connect(conn *wire.Conn) {
 func (f *Frontend) closeRevoked() {
 	for _, s := range f.userLimits {
 		for _, conn := range s.conns {
-			if _, enrolled := f.devices[conn.Peer]; enrolled {
+			if _, enrolled := f.tip.State.Policy.Enrolled(conn.Peer); enrolled {
 				continue
 			}
 			time.AfterFunc(lingerOf(conn), func() { conn.Close() })
