@@ -42,6 +42,9 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 	if len(amendments) == 0 {
 		return p, nil
 	}
+	if next := p.successorBy(&amendments[0]); next != nil && len(amendments) == 1 && p.authorised(&amendments[0]) == nil {
+		return next, nil
+	}
 	lastBy := map[format.DeviceID]*format.Amendment{}
 	for i := range amendments {
 		lastBy[amendments[i].Signer] = &amendments[i]
@@ -59,6 +62,7 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.setSuccessor(next)
 	return next, nil
 }
 

@@ -38,6 +38,7 @@ type Policy struct {
 
 	backings     backings
 	people       peopleIndex
+	succession   *succession
 	countedUsers int // for vouching
 
 	ruled    *ruledDir

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 	"sync/atomic"
+	"weak"
 
 	"forkguard.dev/forkguard/internal/core/format"
 )
@@ -89,4 +90,29 @@ func (p *Policy) editable(amendments []format.Amendment) *Policy {
 		next.Snapshots = slices.Clone(p.Snapshots)
 	}
 	return &next
+}
+
+// A succession remembers what the last single amendment made of a policy, for as long as that is in use.
+// Nodes apply an epoch again for its witness, and the spare room is taken by then.
+type succession struct {
+	of   *Policy // a copy of that may have been altered
+	next atomic.Pointer[weak.Pointer[Policy]]
+}
+
+// successorBy returns the policy that an amendment is known to make of p, or nil. It checks no signature.
+func (p *Policy) successorBy(a *format.Amendment) *Policy {
+	if p.succession == nil || p.succession.of != p || p.succession.next.Load() == nil {
+		return nil
+	}
+	if next := p.succession.next.Load().Value(); next != nil && next.Hash == a.Hash() {
+		return next
+	}
+	return nil
+}
+
+func (p *Policy) setSuccessor(next *Policy) {
+	next.succession = &succession{of: next}
+	if p.succession != nil && p.succession.of == p && next.Number == p.Number+1 {
+		p.succession.next.Store(new(weak.Make(next)))
+	}
 }
