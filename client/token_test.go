@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/loopback"
 )
 
 // startForJobs returns a cluster to which Alice and Bob are connected, and Bob's token for /build/out.
@@ -260,7 +260,7 @@ func TestNamedListenersCountersignByDefaultAndAfterARestart(t *testing.T) {
 
 // closedPort returns an address of the test's own at which every connection is closed.
 func closedPort(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := loopback.Listen() // a host of its own, since datagrams go there too
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -271,4 +271,39 @@ func closedPort(t *testing.T) string {
 		}
 	}()
 	return l.Addr().String()
+}
+
+func TestIdleDevicesVouchWhileOnlyJobsWork(t *testing.T) {
+	cluster, _, bob, _ := startForJobs(t, 1)
+	job := bob.job(bob.token(client.TokenSpec{}))
+	time.Sleep(6 * time.Second) // a device vouches for up to this long after work of its own
+	saved := job.apply(job.file("/build/out/f", "built"))
+	for cluster.Frontend(0).Stats().Vouched < saved.Epoch {
+		job.apply(job.file("/build/out/f", "built"))
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestJobsOutlastACalendarThatIsBrieflyWrong(t *testing.T) {
+	cluster, alice, bob, _ := startForJobs(t, 1)
+	job := bob.job(bob.token(client.TokenSpec{}))
+	job.apply(job.file("/build/out/f", "before"))
+	setCalendar := func(ahead time.Duration) {
+		cluster.SetUserClock("alice", ahead)
+		cluster.SetUserClock("bob", ahead)
+		for (time.Until(time.Unix(int64(cluster.Header(0).Date), 0)) - ahead).Abs() > time.Hour {
+			alice.apply(alice.file("/a", ""))
+			bob.apply(bob.file("/b", ""))
+		}
+	}
+	began := time.Now()
+	setCalendar(3 * time.Hour)
+	update, err := job.Submit(job.ctx, client.Mkdir("/build/out/d", none))
+	setCalendar(0)
+	if err == nil {
+		_, err = update.Wait(job.ctx)
+	}
+	if wasBrief := time.Since(began) < 4*time.Second; wasBrief {
+		job.ok(err)
+	}
 }

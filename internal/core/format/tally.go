@@ -208,10 +208,11 @@ func (t Tally) Plus(d *TallyDelta) (Tally, error) {
 	if !ok || d.Top > MaxHistory || d.LowBits > maxWidth {
 		return Tally{}, errTallyDelta
 	}
+	kept := t.Seen.tree
 	if d.From == 0 {
-		t.Seen = Seen{}
+		kept = nil
 	}
-	seen := newSweep(t.Seen.tree)
+	seen := newSweep(kept)
 	for r := newRisingReader(d.Seen); !r.done(); {
 		device := r.next()
 		high := r.gamma() - 1

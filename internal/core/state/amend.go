@@ -176,6 +176,8 @@ func (p *Policy) edit(e *format.Edits) error {
 			return s.ID, s.ID < format.MaxSnapshots && (s.Name == "") == (s.Size == 0)
 		}),
 		p.editListeners(e),
+		p.editQuotas(e.Quotas),
+		p.addPurged(e.Purged),
 	)
 }
 

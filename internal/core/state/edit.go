@@ -22,6 +22,7 @@ type editor struct {
 
 	records draftRegistry
 	linked  []format.Path // each name at which it rewrote a file that has or had several
+	account account
 
 	wrote     bool
 	protected *format.Rule // the protected directory that it wrote in, if any
@@ -38,11 +39,14 @@ func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp, token
 		if !ed.overBudget() {
 			status = ed.change(&u.Changes[i])
 		}
+		if status == format.OK {
+			status = ed.chargeChange(&u.Changes[i], uint16(i))
+		}
 		if status != format.OK {
 			return ed, format.Result{Status: status, Change: uint16(i)}
 		}
 	}
-	return ed, format.Result{}
+	return ed, ed.settleCharges()
 }
 
 func (ed *editor) overBudget() bool { return ed.walk.Cost() > ed.limit }
@@ -174,6 +178,9 @@ func (ed *editor) write(c *format.Change, leaf *merkle.Node, e *format.Entry) fo
 	if c.Content.Scratch && !ed.mayBeScratch(c.Path, e) {
 		return format.Denied
 	}
+	if ed.policy.IsPurged(c.Content.Root) {
+		return format.Purged
+	}
 	kind := format.Dir
 	switch c.Action {
 	case format.WriteFile:
@@ -192,7 +199,7 @@ func (ed *editor) write(c *format.Change, leaf *merkle.Node, e *format.Entry) fo
 		if status := ed.release(c.Path, leaf, e); status != format.OK {
 			return status
 		}
-		*e = format.Entry{Kind: kind, ID: ed.stamp, Name: c.Name, Attr: c.Attr}
+		*e = format.Entry{Kind: kind, ID: ed.stamp, IDMaker: ed.maker(), Name: c.Name, Attr: c.Attr}
 	}
 	if c.Action <= format.WriteSymlink {
 		e.Content = c.Content
@@ -239,7 +246,7 @@ func (ed *editor) rename(c *format.Change, leaf *merkle.Node, e *format.Entry) f
 		return format.OK
 	case c.To.Within(c.Path):
 		return format.Invalid
-	case ed.policy.pinned(c.Path), ed.policy.pinned(c.To):
+	case ed.policy.Immovable(c.Path), ed.policy.Immovable(c.To):
 		return format.Pinned
 	case target == nil:
 	case leaf.IsDir() && !target.IsDir():
@@ -294,7 +301,7 @@ func (ed *editor) remove(c *format.Change, leaf *merkle.Node, e *format.Entry) f
 		return format.NotDir
 	case c.Action != format.RemoveTree && leaf.Children() != nil:
 		return format.NotEmpty
-	case ed.policy.pinned(c.Path):
+	case ed.policy.Immovable(c.Path):
 		return format.Pinned
 	}
 	release := ed.release
@@ -317,9 +324,22 @@ func (ed *editor) unlink(path format.Path, leaf *merkle.Node) {
 	ed.place(path, p)
 }
 
+// maker returns the device that made the update's token, or 0.
+func (ed *editor) maker() format.DeviceID {
+	if ed.token == nil {
+		return 0
+	}
+	return ed.token.Maker
+}
+
+func (ed *editor) setVersion(e *format.Entry) {
+	e.Version = ed.stamp
+	e.VersionMaker = ed.maker()
+}
+
 // put stamps an entry and stores it, with the children of old if there is one.
 func (ed *editor) put(path format.Path, e *format.Entry, old *merkle.Node, newName bool) {
-	e.Version = ed.stamp
+	ed.setVersion(e)
 	_, tag := split(path)
 	leaf := merkle.Leaf(tag.File(), codec.Encode(e))
 	if e.Kind == format.Dir {
@@ -341,6 +361,7 @@ func (ed *editor) put(path format.Path, e *format.Entry, old *merkle.Node, newNa
 
 // place makes a placement at a path.
 func (ed *editor) place(path format.Path, p placement) {
+	ed.noteReplacement(path, p)
 	ed.root, _ = ed.set(ed.root, path, p)
 	if len(path) == 1 && p.subdirs != 0 {
 		count := counter(add(ed.records.rootSubdirs(ed.walk), p.subdirs))

@@ -88,6 +88,7 @@ func (p *Policy) editable(amendments []format.Amendment) *Policy {
 		next.Rules = slices.Clone(p.Rules)
 		next.Keys = slices.Clone(p.Keys)
 		next.Snapshots = slices.Clone(p.Snapshots)
+		next.Quotas = slices.Clone(p.Quotas)
 	}
 	return &next
 }

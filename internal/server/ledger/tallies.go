@@ -16,6 +16,8 @@ const (
 	// windowTallies times the bytes of that, and at least minWindowBytes.
 	windowTallies  = 4
 	minWindowBytes = 1 << 10
+	// In a larger team, each device waits up to three times as long, or all would be due in the same instant.
+	staggerFrom = 256
 	// tallyDeltaBytes of deltas are kept for other devices.
 	tallyDeltaBytes = 2 << 20
 )
@@ -171,5 +173,9 @@ func (b *replyBuilder) wantsTally(isDue bool) bool {
 	}
 	tip, kept := b.Tip(), int(b.jumped-b.old.TallySize)
 	tallyBytes := pinBytes*min(tip.PinCount, kept) + seenBytes*len(tip.State.Policy.Devices)
-	return summaryBytes*missed > tallyBytes || summaryBytes*kept > max(windowTallies*tallyBytes, minWindowBytes) || kept > proof.MaxSummaries/2
+	windowBytes := windowTallies * tallyBytes
+	if len(tip.State.Policy.Devices) > staggerFrom {
+		windowBytes += 2 * windowBytes * int(b.old.Device%staggerFrom) / staggerFrom
+	}
+	return summaryBytes*missed > tallyBytes || summaryBytes*kept > max(windowBytes, minWindowBytes) || kept > proof.MaxSummaries/2
 }
