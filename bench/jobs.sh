@@ -7,6 +7,7 @@
 # ROUNDS    default 1
 # PROCESSES how many run jobs at once, each with those flags (default 1); one has descriptors for about 2,500
 # USERS     how many are enrolled (default 4)
+# HOMES     where the jobs' homes go; thousands that sync to one disk measure that disk, so give /dev/shm for them
 set -euo pipefail
 work=$(mktemp -d) people=()
 finish() {
@@ -32,6 +33,9 @@ for user in u3 u4; do
 done
 token=$(as u2 token create --ttl 1d /out)
 
+# cpu PID... prints the seconds that the processes have used.
+cpu() { for pid; do cat "/proc/$pid/stat"; done | awk -v hz="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { printf "%.0f", ticks / hz }'; }
+
 # A note holds the vector, the seen sizes and the pins.
 report() {
   local node heaps=()
@@ -41,11 +45,12 @@ report() {
   rm -rf probe
   FORKGUARD_TOKEN=$token ./forkguard --home probe cat /out/input >/dev/null
   echo "nodes' live heaps ${heaps[*]} MB; a new job's policy $(cat probe/jobs/*/*/policy-* | wc -c) and note" \
-    "$(FORKGUARD_TOKEN=$token ./forkguard --home probe note | wc -c) bytes; load $(cut -d' ' -f1 /proc/loadavg)"
+    "$(FORKGUARD_TOKEN=$token ./forkguard --home probe note | wc -c) bytes;" \
+    "CPU so far: nodes $(cpu $(awk 1 c/nodes/*/pid)) s, people $(cpu "${people[@]}") s; load $(cut -d' ' -f1 /proc/loadavg)"
 }
 
 report
 for _ in $(seq "${ROUNDS:-1}"); do
-  seq "${PROCESSES:-1}" | TMPDIR=$work FORKGUARD_TOKEN=$token xargs -P 0 -I{} ./jobs "$@"
+  seq "${PROCESSES:-1}" | TMPDIR=${HOMES:-$work} FORKGUARD_TOKEN=$token xargs -P 0 -I{} ./jobs "$@"
   report
 done

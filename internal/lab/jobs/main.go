@@ -1,3 +1,5 @@
+//go:build unix
+
 // Jobs starts build jobs under FORKGUARD_TOKEN at a steady rate, each from an empty home, and times them. bench/jobs.sh runs it.
 // A job reads DIR/input, saves a file, reads that back, and closes. Every tenth ends without a word while its save is in flight.
 package main
@@ -12,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -56,8 +59,11 @@ func main() {
 	}
 	started := float64(*count) / time.Since(began).Seconds()
 	jobs.Wait()
-	fmt.Printf("%d jobs, %.0f a second, %d at once, %d failed; p50/p99 in ms: first read %s, save %s, close %s; %d epochs replayed by each\n",
-		*count, started, r.mostAlive, r.failed, spread(r.firstReads), spread(r.saves), spread(r.ends), r.replayed.Load()/uint64(*count))
+	var used syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+	cpu := time.Duration(used.Utime.Nano()+used.Stime.Nano()) / time.Duration(*count)
+	fmt.Printf("%d jobs, %.0f a second, %d at once, %d failed; p50/p99 in ms: first read %s, save %s, close %s; each replayed %d epochs, and took %d ms of CPU\n",
+		*count, started, r.mostAlive, r.failed, spread(r.firstReads), spread(r.saves), spread(r.ends), r.replayed.Load()/uint64(*count), cpu.Milliseconds())
 	if r.failed > 0 {
 		os.Exit(1)
 	}
