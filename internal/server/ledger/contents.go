@@ -149,7 +149,10 @@ func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit C
 
 // viewFromDisk is View for a long walk. It does not rest on the tree in memory, which moves on, and is not cached.
 func (l *Ledger) viewFromDisk(size uint64, pace func() error) (*View, error) {
-	v, err := l.storedBefore(size)
+	if _, isCold := l.coldAt(size); isCold {
+		return l.rewoundView(size)
+	}
+	v, err := l.checkpointBefore(size)
 	if err != nil {
 		return nil, err
 	}

@@ -5,32 +5,41 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 )
 
 // An old directory of more than maxListed bytes is never in memory as a whole. Its leaves are
-// hashed as its pages go by, for one range of tags at a time. Each part of its outline says where
+// hashed as its pages go by, for one range of tags at a time, on several cores. Each part of its outline says where
 // its items are, so that opening it reads only their pages.
 
-// leavesPerPass bounds the tags in one such range. Twice as many hashedItems take 120 MB.
-const leavesPerPass = 1 << 20
+const (
+	// leavesPerPass bounds the items in one such range. That many hashedItems take 120 MB.
+	leavesPerPass = 1 << 21
+	// A range is split no further than this, since all of its items may have one tag.
+	maxPassDepth = 16
+	// A goroutine takes this many bytes of pages, or at least this many leaves.
+	hashedAtOnce, outlinedAtOnce = 1 << 20, 1 << 16
+)
 
 // A hugeDir is such a directory.
 type hugeDir struct {
 	*oldDirs
 	dir        format.Stamp
 	checkpoint uint64
-	undo       []dirItem // page 0, which lies over the layers of that
-	pages      [][]byte  // the keys of the others, in the order of eachPage
+	undo       [][]byte // the first pages, which lie over the layers at the checkpoint
+	stored     [][]byte // the keys of the others, in the order of eachPage
 }
 
-// An itemPlace is an index into the pages of a hugeDir, and one into the items of that page.
-type itemPlace struct{ page, item uint32 }
+// An itemPlace is an index into the pages of a hugeDir, and an offset in that page.
+type itemPlace struct{ page, offset uint32 }
 
 // A hashedItem is an item without its record. Its hash is that of its leaf, or zeros if it removes its tag.
 type hashedItem struct {
@@ -41,70 +50,196 @@ type hashedItem struct {
 
 func (i hashedItem) isRemoval() bool { return i.hash == format.Hash{} }
 
-func compareTags(a, b format.Tag) int { return bytes.Compare(a[:], b[:]) }
-
 // openHuge is Open for such a directory.
 func (o *oldDirs) openHuge(stub *merkle.Node, dir format.Stamp) error {
 	o.views.outlining.Lock()
 	defer o.views.outlining.Unlock()
-	var b *outliner
-	var outline *merkle.Node
+	var d *hugeDir
+	var whole outline
 	err := o.reading(func(r *rewind) (err error) {
-		b = &outliner{hugeDir: &hugeDir{oldDirs: o, dir: dir, checkpoint: r.checkpoint}, perPass: cmp.Or(o.options.leavesPerPass, leavesPerPass)}
-		if b.undo, err = r.layer(dir); err == nil {
-			outline, err = b.outline(format.Tag{}, 0)
+		d = &hugeDir{oldDirs: o, dir: dir, checkpoint: r.checkpoint}
+		if d.undo, err = r.pages(dir); err == nil {
+			whole, err = d.outlineRange(format.Tag{}, 0, 0)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if outline.Hash() != stub.Hash() {
+	if whole.branch == nil { // nearly all of its items have been replaced
+		return d.partOf(whole.few).Open(nil, stub, 0)
+	}
+	if whole.branch.Hash() != stub.Hash() {
 		return o.explain(fmt.Errorf("directory %d does not match its hash", dir))
 	}
-	if outline.IsStub() { // nearly all of its items have been replaced
-		return b.lastPart.Open(nil, stub, 0)
-	}
 	o.isHuge.Store(true)
-	o.outlines.put(dir, outline, b.leaves, maxOutlined)
-	stub.Become(outline)
+	o.outlines.put(dir, whole.branch, whole.leaves, maxOutlined)
+	stub.Become(whole.branch)
 	return nil
 }
 
-// An outliner goes through a hugeDir's leaves in the order of their tags.
-type outliner struct {
-	*hugeDir
-	perPass int
-
-	ahead  []hashedItem // the next leaves
-	passed *format.Tag  // the last tag of the last pass, if there has been one
-	isDone bool         // there is no tag after that
-
-	leaves   int
-	lastPart hugePart
+// An outline stands for the leaves whose tags have one prefix.
+type outline struct {
+	leaves int
+	branch *merkle.Node // if they are more than partLeaves
+	few    []hashedItem // if not
 }
 
-// outline takes the next leaves, as far as their tags begin with depth bits of a prefix.
-func (b *outliner) outline(prefix format.Tag, depth int) (*merkle.Node, error) {
-	for len(b.ahead) <= partLeaves && !b.isDone {
-		if err := b.pass(); err != nil {
-			return nil, err
+// outlineRange returns that of the tags which begin with depth bits of a prefix. It expects about some items, if that is known.
+func (d *hugeDir) outlineRange(prefix format.Tag, depth, expected int) (outline, error) {
+	room := cmp.Or(d.options.leavesPerPass, leavesPerPass)
+	if depth == maxPassDepth {
+		room = 1 << 30
+	}
+	if expected <= room {
+		p := &pass{prefix: prefix, depth: depth, room: room}
+		if err := p.run(d); err != nil {
+			return outline{}, err
 		}
+		if p.count <= room {
+			return d.outlineItems(p.items(), depth), nil
+		}
+		expected = p.count
 	}
-	count := 0
-	for count < min(len(b.ahead), partLeaves+1) && hasPrefix(b.ahead[count].tag, prefix, depth) {
-		count++
-	}
-	if count <= partLeaves {
-		return b.takePart(count, depth), nil
-	}
-	left, err := b.outline(prefix, depth+1)
+	left, err := d.outlineRange(prefix, depth+1, expected/2)
 	if err != nil {
-		return nil, err
+		return outline{}, err
 	}
 	prefix[depth/8] |= 0x80 >> (depth % 8)
-	right, err := b.outline(prefix, depth+1)
-	return merkle.Branch(left, right), err
+	right, err := d.outlineRange(prefix, depth+1, expected/2)
+	return d.join(left, right, depth), err
+}
+
+// outlineItems returns that of all items with a prefix of depth bits, which may be in any order.
+func (d *hugeDir) outlineItems(items []hashedItem, depth int) outline {
+	if len(items) <= partLeaves || depth == 8*len(format.Tag{}) {
+		// Of each tag, the item that counts is the one that eachPage visits first.
+		slices.SortFunc(items, func(i, j hashedItem) int { return cmp.Or(compareTags(&i.tag, &j.tag), cmp.Compare(i.page, j.page)) })
+		items = slices.CompactFunc(items, func(i, j hashedItem) bool { return i.tag == j.tag })
+		items = slices.DeleteFunc(items, hashedItem.isRemoval)
+		return outline{leaves: len(items), few: items}
+	}
+	split := 0
+	for i := range items {
+		if tagBit(&items[i].tag, depth) == 0 {
+			items[split], items[i] = items[i], items[split]
+			split++
+		}
+	}
+	if len(items) < 2*outlinedAtOnce {
+		return d.join(d.outlineItems(items[:split], depth+1), d.outlineItems(items[split:], depth+1), depth)
+	}
+	left := make(chan outline)
+	go func(items []hashedItem) { left <- d.outlineItems(items, depth+1) }(items[:split])
+	right := d.outlineItems(items[split:], depth+1)
+	return d.join(<-left, right, depth)
+}
+
+// join returns the outline at a depth that has two halves.
+func (d *hugeDir) join(left, right outline, depth int) outline {
+	both := outline{leaves: left.leaves + right.leaves}
+	if both.leaves <= partLeaves {
+		both.few = slices.Concat(left.few, right.few)
+		return both
+	}
+	both.branch = merkle.Branch(d.nodeOf(left, depth+1), d.nodeOf(right, depth+1))
+	both.branch.Hash() // while this is still spread over the cores
+	return both
+}
+
+func (d *hugeDir) nodeOf(o outline, depth int) *merkle.Node {
+	if o.branch != nil {
+		return o.branch
+	}
+	room := merkle.Borrow()
+	defer room.Release()
+	var leaves [partLeaves]*merkle.Node
+	for i, next := range o.few {
+		leaves[i] = room.LeafStub(next.tag, next.hash)
+	}
+	return merkle.Stub(room.Build(leaves[:len(o.few)], depth).Hash(), d.partOf(o.few), 0)
+}
+
+func (d *hugeDir) partOf(items []hashedItem) hugePart {
+	part := hugePart{d, make([]itemPlace, len(items))}
+	for i := range items {
+		part.places[i] = items[i].itemPlace
+	}
+	return part
+}
+
+// A pass reads all pages, and hashes the items in a range of tags. Once those are more than it has room for, it only counts them.
+type pass struct {
+	prefix      format.Tag
+	depth, room int
+
+	mu    sync.Mutex
+	found [][]hashedItem
+	count int
+}
+
+func (p *pass) run(d *hugeDir) error {
+	var hashing errgroup.Group
+	hashing.SetLimit(runtime.GOMAXPROCS(0))
+	var waiting [][]byte
+	first, size := 0, 0
+	start := func() {
+		pages, at := waiting, first
+		hashing.Go(func() error { return p.hash(pages, at) })
+		first += len(waiting)
+		waiting = nil
+		size = 0
+	}
+	add := func(page []byte) {
+		waiting = append(waiting, page)
+		size += len(page)
+		if size >= hashedAtOnce {
+			start()
+		}
+	}
+	for _, page := range d.undo {
+		add(page)
+	}
+	d.stored = nil
+	err := d.eachPage(d.dir, d.checkpoint, func(_ layer, k, page []byte) error {
+		d.stored = append(d.stored, bytes.Clone(k))
+		add(bytes.Clone(page))
+		return nil
+	})
+	start()
+	return cmp.Or(err, hashing.Wait())
+}
+
+func (p *pass) hash(pages [][]byte, first int) error {
+	var found []hashedItem
+	for i, page := range pages {
+		room := merkle.Borrow()
+		for rest := page; len(rest) > 0; {
+			place := itemPlace{uint32(first + i), uint32(len(page) - len(rest))}
+			item, after, err := cutItem(rest)
+			if err != nil {
+				return err
+			}
+			if hasPrefix(item.tag, p.prefix, p.depth) {
+				found = append(found, hashedItem{item.tag, leafHash(room, item), place})
+			}
+			rest = after
+		}
+		room.Release()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.found = append(p.found, found)
+	p.count += len(found)
+	if p.count > p.room {
+		p.found = nil
+	}
+	return nil
+}
+
+func (p *pass) items() []hashedItem {
+	defer clear(p.found)
+	return slices.Concat(p.found...)
 }
 
 func hasPrefix(tag, prefix format.Tag, bits int) bool {
@@ -112,66 +247,11 @@ func hasPrefix(tag, prefix format.Tag, bits int) bool {
 	return bytes.Equal(tag[:whole], prefix[:whole]) && (bits%8 == 0 || (tag[whole]^prefix[whole])>>(8-bits%8) == 0)
 }
 
-// takePart returns a stub for the next few leaves.
-func (b *outliner) takePart(count, depth int) *merkle.Node {
-	room := merkle.Borrow()
-	defer room.Release()
-	part := hugePart{b.hugeDir, make([]itemPlace, count)}
-	leaves := make([]*merkle.Node, count)
-	for i, next := range b.ahead[:count] {
-		part.places[i] = next.itemPlace
-		leaves[i] = room.LeafStub(next.tag, next.hash)
-	}
-	b.ahead = b.ahead[count:]
-	b.leaves += count
-	b.lastPart = part
-	return merkle.Stub(room.Build(leaves, depth).Hash(), part, 0)
-}
-
-// pass reads all pages, and adds the leaves of the next range of tags to those ahead.
-func (b *outliner) pass() error {
-	var found []hashedItem
-	var end *format.Tag // the last of the range, once there have been too many
-	var items []dirItem
-	b.pages = nil
-	addPage := func(k []byte, items []dirItem) {
-		for i, next := range items {
-			if (b.passed == nil || compareTags(next.tag, *b.passed) > 0) && (end == nil || compareTags(next.tag, *end) <= 0) {
-				found = append(found, hashedItem{next.tag, leafHash(next), itemPlace{uint32(len(b.pages)), uint32(i)}})
-			}
-		}
-		b.pages = append(b.pages, bytes.Clone(k))
-		if len(found) >= 2*b.perPass {
-			found = newestOfEachTag(found)
-			if len(found) > b.perPass {
-				found = found[:b.perPass]
-				end = new(found[len(found)-1].tag)
-			}
-		}
-	}
-	addPage(nil, b.undo)
-	err := b.eachPage(b.dir, b.checkpoint, func(_ layer, k, page []byte) (err error) {
-		items, err = appendItems(items[:0], page)
-		addPage(k, items)
-		return err
-	})
-	b.ahead = slices.Concat(b.ahead, slices.DeleteFunc(newestOfEachTag(found), hashedItem.isRemoval))
-	b.passed = end
-	b.isDone = end == nil
-	return err
-}
-
-func leafHash(i dirItem) format.Hash {
+func leafHash(room *merkle.Arena, i dirItem) format.Hash {
 	if len(i.record) == 0 {
 		return format.Hash{}
 	}
-	return parseRecord(nil, i.tag, i.record, nil).Hash()
-}
-
-// newestOfEachTag sorts items by their tags, and keeps of each the one that eachPage visits first.
-func newestOfEachTag(items []hashedItem) []hashedItem {
-	slices.SortFunc(items, func(i, j hashedItem) int { return cmp.Or(compareTags(i.tag, j.tag), cmp.Compare(i.page, j.page)) })
-	return slices.CompactFunc(items, func(i, j hashedItem) bool { return i.tag == j.tag })
+	return parseRecord(room, i.tag, i.record, nil).Hash()
 }
 
 // A hugePart is the source of one stub in a hugeDir's outline.
@@ -182,46 +262,50 @@ type hugePart struct {
 
 func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) error {
 	items := make([]dirItem, len(p.places))
-	pages := map[uint32][]dirItem{}
 	for i, at := range p.places {
-		if pages[at.page] == nil {
-			page, err := p.readPage(at.page)
-			if err != nil {
-				return err
-			}
-			pages[at.page] = page
+		if items[i].record != nil {
+			continue
 		}
-		if int(at.item) >= len(pages[at.page]) || len(pages[at.page][at.item].record) == 0 {
-			if err := p.checkKept(p.checkpoint); err != nil && p.isRewound {
-				p.views.clear()
-				return err
-			}
-			return p.explain(errLayer)
+		if err := p.withPage(at.page, func(page []byte) { p.takeItems(items, at.page, page) }); err != nil {
+			return err
 		}
-		items[i] = pages[at.page][at.item]
 	}
-	return p.open(stub, p.dir, items, depth)
+	if !slices.ContainsFunc(items, func(i dirItem) bool { return len(i.record) == 0 }) {
+		return p.open(stub, p.dir, items, depth)
+	}
+	if err := p.checkKept(p.checkpoint); err != nil && p.isRewound {
+		p.views.clear()
+		return err
+	}
+	return p.explain(errLayer)
 }
 
-// readPage returns no items if the page is gone, as it is once its checkpoint has been pruned.
-func (d *hugeDir) readPage(number uint32) ([]dirItem, error) {
-	if number == 0 {
-		return d.undo, nil
+// takeItems fills in those that are in a page.
+func (p hugePart) takeItems(items []dirItem, number uint32, page []byte) {
+	for i, at := range p.places {
+		if at.page == number {
+			item, _, _ := cutItem(page[min(int(at.offset), len(page)):])
+			items[i] = dirItem{item.tag, bytes.Clone(item.record)}
+		}
 	}
-	if int(number) >= len(d.pages) {
-		return nil, nil
+}
+
+// withPage does not call use if the page is gone, as it is once its checkpoint has been pruned.
+func (d *hugeDir) withPage(number uint32, use func(page []byte)) error {
+	stored := int(number) - len(d.undo)
+	if stored < 0 {
+		use(d.undo[number])
 	}
-	page, closer, err := d.db.Get(d.pages[number])
+	if stored < 0 || stored >= len(d.stored) {
+		return nil
+	}
+	page, closer, err := d.db.Get(d.stored[stored])
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+		return nil
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer closer.Close()
-	items, err := appendItems(nil, bytes.Clone(page))
-	if err != nil {
-		return nil, d.failure.set(err)
-	}
-	return items, nil
+	use(page)
+	return closer.Close()
 }

@@ -70,12 +70,17 @@ type dirItem struct {
 	record []byte
 }
 
-func (i dirItem) compare(j dirItem) int {
-	if x, y := binary.BigEndian.Uint64(i.tag[:]), binary.BigEndian.Uint64(j.tag[:]); x != y {
+func (i dirItem) compare(j dirItem) int { return compareTags(&i.tag, &j.tag) }
+
+func compareTags(a, b *format.Tag) int {
+	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
 		return cmp.Compare(x, y)
 	}
-	return bytes.Compare(i.tag[8:], j.tag[8:])
+	return bytes.Compare(a[8:], b[8:])
 }
+
+// tagBit returns the side that a tag is on, at a depth of a trie.
+func tagBit(tag *format.Tag, depth int) int { return int(tag[depth/8] >> (7 - depth%8) & 1) }
 
 var errLayer = errors.New("a malformed layer")
 
@@ -83,19 +88,29 @@ func appendItem(page []byte, tag format.Tag, record []byte) []byte {
 	return append(binary.AppendUvarint(append(page, tag[:]...), uint64(len(record))), record...)
 }
 
-func appendItems(items []dirItem, page []byte) ([]dirItem, error) {
+// cutItem returns the first item of a page, and what follows.
+func cutItem(page []byte) (_ dirItem, rest []byte, _ error) {
 	const tag = len(format.Tag{})
+	size, n := binary.Uvarint(page[min(tag, len(page)):])
+	if n <= 0 || size > uint64(len(page)-tag-n) {
+		return dirItem{}, nil, errLayer
+	}
+	end := tag + n + int(size)
+	record := page[tag+n : end : end]
+	if size > 0 && record[0] != plainRecord && (record[0] != dirRecord || len(record) < dirValueAt) {
+		return dirItem{}, nil, errLayer
+	}
+	return dirItem{format.Tag(page), record}, page[end:], nil
+}
+
+func appendItems(items []dirItem, page []byte) ([]dirItem, error) {
 	for len(page) > 0 {
-		size, n := binary.Uvarint(page[min(tag, len(page)):])
-		if n <= 0 || size > uint64(len(page)-tag-n) {
-			return nil, errLayer
+		item, rest, err := cutItem(page)
+		if err != nil {
+			return nil, err
 		}
-		end := tag + n + int(size)
-		record := page[tag+n : end : end]
-		if size > 0 && record[0] != plainRecord && (record[0] != dirRecord || len(record) < dirValueAt) {
-			return nil, errLayer
-		}
-		items, page = append(items, dirItem{format.Tag(page), record}), page[end:]
+		items = append(items, item)
+		page = rest
 	}
 	return items, nil
 }

@@ -120,7 +120,7 @@ func (o *oldDirs) outline(n *merkle.Node, p oldPart, items []dirItem, depth int)
 	if p.to-p.from <= partLeaves {
 		return merkle.Stub(n.Hash(), p, 0)
 	}
-	split, _ := slices.BinarySearchFunc(items[p.from:p.to], 1, func(i dirItem, one int) int { return int(i.tag[depth/8]>>(7-depth%8)&1) - one })
+	split, _ := slices.BinarySearchFunc(items[p.from:p.to], 1, func(i dirItem, one int) int { return tagBit(&i.tag, depth) - one })
 	left, right := n.Child()
 	low, high := p, p
 	low.to, high.from = p.from+split, p.from+split

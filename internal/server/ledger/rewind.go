@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -66,14 +67,26 @@ func (r *rewind) undo(keys cold.Keys, visit func(cold.Change) error) error {
 	return cold.Undo(cold.Interleave(append(logs, r.cold.Changes(r.size, keys))...), r.size, visit)
 }
 
-// layer returns the items that make a directory at the checkpoint what it was in the state.
-func (r *rewind) layer(dir format.Stamp) (items []dirItem, err error) {
-	var buf []byte
+// pages returns the layer that makes a directory at the checkpoint what it was in the state.
+func (r *rewind) pages(dir format.Stamp) (pages [][]byte, err error) {
+	var page []byte
 	err = r.undo(cold.InDir(dir), func(c cold.Change) error {
-		buf = append(withCapacity(buf, len(c.Before)), c.Before...) // or it would keep its whole page
-		items = append(items, dirItem{c.Tag, buf})
+		if len(page) >= pageBytes {
+			pages = append(pages, bytes.Clone(page))
+			page = page[:0]
+		}
+		page = appendItem(page, c.Tag, c.Before)
 		return nil
 	})
+	return append(pages, page), err
+}
+
+// layer returns the items of that.
+func (r *rewind) layer(dir format.Stamp) (items []dirItem, err error) {
+	pages, err := r.pages(dir)
+	for i := 0; i < len(pages) && err == nil; i++ {
+		items, err = appendItems(items, pages[i])
+	}
 	return items, err
 }
 

@@ -91,6 +91,14 @@ func (l *Ledger) undoAround(number uint64) (s Span, err error) {
 	return s, b.Commit(pebble.NoSync)
 }
 
+// hasUndoThrough reports whether a warm state lies inside a stored log, and not at either end.
+func (l *Ledger) hasUndoThrough(size uint64) bool {
+	var from uint64
+	to, err := l.checkpointFrom(size)
+	isBetween := err == nil && to > size && size >= l.savedWarmFrom()
+	return isBetween && l.get(key(keyUndo, to, undoStart), integer(&from)) == nil && from < size
+}
+
 // storedUndo yields the records of such a log that have some keys. It fails if Prune has begun to delete it.
 func (l *Ledger) storedUndo(s Span, keys cold.Keys) cold.Records {
 	return func(yield func(cold.Record, error) bool) {

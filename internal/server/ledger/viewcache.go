@@ -149,7 +149,7 @@ func (l *Ledger) startFor(size uint64) (*View, error) {
 
 // storedBefore returns the latest state of at most a size that needs no replay.
 func (l *Ledger) storedBefore(size uint64) (*View, error) {
-	if _, isCold := l.coldAt(size); isCold {
+	if _, isCold := l.coldAt(size); isCold || l.hasUndoThrough(size) {
 		return l.rewoundView(size)
 	}
 	v, err := l.checkpointBefore(size)

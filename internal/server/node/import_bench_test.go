@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+var importedFiles = flag.Int("files", 100_000, "that BenchmarkAfterImport puts in one directory")
+
+// BenchmarkAfterImport times a colleague's first operations after one user has filled a directory.
+// If nobody else was at work meanwhile, the import has too few vouches, and the colleague must replay it.
+//
+//	go test ./internal/server/node -run - -bench AfterImport -benchtime 1x -files 1000000
+func BenchmarkAfterImport(b *testing.B) {
+	b.Run("vouched", func(b *testing.B) { afterImport(b, true) })
+	b.Run("alone", func(b *testing.B) { afterImport(b, false) })
+}
+
+func afterImport(b *testing.B, isVouched bool) {
+	ctx, c := b.Context(), inproc.Start(b, 1)
+	timed := func(what string, work func()) {
+		began := time.Now()
+		work()
+		b.ReportMetric(time.Since(began).Seconds(), what+"-s")
+	}
+	fx.Must(c.Client("bob").Apply(ctx, client.Mkdir("/big", client.Attr{})))
+	c.CloseClient("bob")
+	working, stop := context.WithCancel(ctx)
+	var carol sync.WaitGroup
+	carol.Go(func() {
+		for ; isVouched && working.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			fx.Must(c.Client("carol").WriteFile(ctx, "/carol", nil))
+		}
+	})
+	var halfWay uint64
+	timed("import", func() { halfWay = importFiles(ctx, c.Client("alice")) })
+	stop()
+	carol.Wait()
+	c.CloseClient("alice")
+	c.CloseClient("carol")
+
+	timed("stat", func() { fx.Must(c.Client("bob").Stat(ctx, "/big/0")) })
+	bob := c.Client("bob")
+	timed("log", func() {
+		fx.Must(0, bob.Log(fmt.Sprint("/big/", *importedFiles*9/10)).Each(ctx, func(client.Version) bool { return true }))
+	})
+	timed("old-stat", func() { fx.Must(fx.Must(bob.ViewAt(ctx, halfWay)).Stat(ctx, "/big/0")) })
+}
+
+// importFiles returns the epoch at which half of them were there.
+func importFiles(ctx context.Context, c *client.Client) (halfWay uint64) {
+	const perUpdate = 1000
+	empty := fx.Must(c.Upload(ctx, "/big/0", new(strings.Reader)))
+	for first := 0; first < *importedFiles; first += perUpdate {
+		var changes []client.Change
+		for i := range perUpdate {
+			changes = append(changes, client.Write(fmt.Sprint("/big/", first+i), empty, client.Attr{}))
+		}
+		if saved := fx.Must(c.ApplyPatiently(ctx, changes...)); first <= *importedFiles/2 {
+			halfWay = saved.Epoch
+		}
+	}
+	return halfWay
+}
