@@ -5,7 +5,7 @@
 #   bench/collect.sh space [PERIOD]    node 0's disk under steady overwriting
 #   bench/collect.sh growth [ARGS...]  each node's memory and disk, by the minute, on a tree that keeps its size; then a restart
 #
-# ARGS go to "forkguard dev load". For waits and growth, NODES is the size of the cluster (3).
+# ARGS go to "forkguard dev load". For waits and growth, NODES is the size of the cluster (3). For growth, RETENTION is the period (10min).
 set -euo pipefail
 mode=$1; shift
 dir=$(mktemp -d)
@@ -49,13 +49,13 @@ space() {
 }
 
 growth() {
-  start "${NODES:-3}" 10m
+  start "${NODES:-3}" "${RETENTION:-10min}"
   # Left to itself the tool would take 32 GB, for the sake of its own latency.
   GOGC=150 forkguard dev load --cluster "$dir/c" --generate churn --quick-check --json "$@" &
   while sleep 60 && kill -0 $! 2>/dev/null; do
     for node in "$dir"/c/nodes/*; do
       echo "$SECONDS s, node ${node##*/}: $(($(ps -o rss= "$(cat "$node/pid")") / 1024)) MiB in memory," \
-        "$(du -sm "$node/data" 2>/dev/null | cut -f1) on disk, $(grep -c 'collected garbage' "$node/log") rounds"
+        "$(du -sm "$node/data" 2>/dev/null | cut -f1) on disk, of which $(du -sm "$node/data/ledger" 2>/dev/null | cut -f1) in the ledger, $(grep -c 'collected garbage' "$node/log") rounds"
     done
   done
   wait $!

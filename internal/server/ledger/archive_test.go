@@ -14,7 +14,8 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-// longAgo returns a story whose 40 saves have no checkpoint among them, and are on the disk.
+// longAgo returns a story whose 40 saves have no checkpoint among them, and are on the disk. They have no
+// undo log, as after an upgrade, so their states take a replay.
 func longAgo(t *testing.T) *story {
 	s, r := newStory(t), rand.New(rand.NewPCG(1, 1))
 	for range 40 {
@@ -22,6 +23,7 @@ func longAgo(t *testing.T) *story {
 	}
 	s.Limit(ledger.Limits{Horizon: 20})
 	s.idle(1)
+	s.DropUndoLogs()
 	s.Restart()
 	return s
 }

@@ -38,12 +38,13 @@ const benchDevices = 4000
 // An estate is a ledger with a tree shaped like that of dev load.
 type estate struct {
 	ledger.Archive
-	blocks *blockStore
-	dirs   []format.Path
-	first  []int // each directory's first file
-	index  uint64
-	last   [benchDevices]format.Hash
-	count  [benchDevices]uint32
+	genesis *format.Genesis
+	blocks  *blockStore
+	dirs    []format.Path
+	first   []int // each directory's first file
+	index   uint64
+	last    [benchDevices]format.Hash
+	count   [benchDevices]uint32
 }
 
 func tagOf(n int) format.Tag {
@@ -174,6 +175,7 @@ func openEstate(b *testing.B) *estate {
 	o.Blocks = s.blocks.get
 	s.plan()
 	genesis, start := &fx.NewTeam(make([]format.UserID, benchDevices)...).Genesis, time.Now()
+	s.genesis = genesis
 	s.Ledger = fx.Must(ledger.Open(o, genesis))
 	b.Cleanup(func() { s.Close() })
 	if s.index = s.Durable(); s.index == 0 {

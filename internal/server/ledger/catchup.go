@@ -21,8 +21,8 @@ import (
 // ErrOtherHistory means that a ledger's history is proved not to lead to a target.
 var ErrOtherHistory = errors.New("this ledger is from another history")
 
-// maxFollowed is how many epochs a node replays before it serves: about an hour and a half of a busy cluster.
-const maxFollowed = 1 << 22
+// maxFollowed is how many epochs a node replays before it serves: a minute and a half of a busy cluster.
+const maxFollowed = 1 << 16
 
 // CatchUp brings the ledger to a target. Nothing else may use it meanwhile. If it has leapt, it can only
 // be closed, and is at the target once it has been opened again. After an error it may be Partial.

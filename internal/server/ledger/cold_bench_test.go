@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -43,6 +44,17 @@ func BenchmarkCold(b *testing.B) {
 	b.ReportMetric(3*inBlocks+40*inLedger, "on-40-B/update")
 	b.ReportMetric(storing.cpu.Seconds()/seconds, "checkpoint-cores")
 	b.ReportMetric(cooling.cpu.Seconds()/seconds, "cool-cores")
+	defer func() {
+		middle := (first + s.Chain().End()) / 2
+		s.timed("replaying ten seconds", func() {
+			for size := middle; size < middle+10*peakEpochs; {
+				size += uint64(len(fx.Must(s.Epochs(size, middle+10*peakEpochs))))
+			}
+		})
+		ignore := func(format.Hash, uint8) error { return nil }
+		s.timed("naming the present files", func() { fx.Must(0, s.PresentContents(nothing, ignore)) })
+		s.timed("naming all live blocks", func() { fx.Must(0, s.Contents(0, nothing, ignore)) })
+	}()
 	for range 5 {
 		s.ForgetThePast()
 		size := first + rand.Uint64N(s.Chain().End()-first)
@@ -93,4 +105,45 @@ func (s *estate) timed(what string, work func()) {
 	spent.add(work)
 	fmt.Printf("%s: %v, %v of CPU, %d blocks of %d KB\n", what, time.Since(began).Round(time.Millisecond), spent.cpu.Round(time.Millisecond),
 		s.blocks.reads-reads, (s.blocks.readBytes-bytes)>>10)
+}
+
+// BenchmarkReturn has a ledger miss some seconds of the peak, of which the last five minutes are still warm, and then catch up.
+//
+//	go test ./internal/server/ledger -run - -bench Return -v -benchtime 1x -files 3000000 -seconds 600
+func BenchmarkReturn(b *testing.B) {
+	s := openEstate(b)
+	s.coolAll()
+	away := ledger.Options{Dir: b.TempDir(), Blocks: s.blocks.get}
+	snapshot, w := io.Pipe()
+	go func() { w.CloseWithError(s.Snapshot(w)) }()
+	fx.Must(0, ledger.Receive(away, snapshot))
+	var made []format.Path
+	for second := 2; second <= *peakSeconds; second += 2 {
+		s.playPeak(2, &made)
+		fx.Must(0, s.Checkpoint(nothing))
+		if second%60 == 0 && second <= *peakSeconds-300 {
+			s.coolAll()
+		}
+	}
+	var moved byteCount
+	counting := giverFunc(func(w io.Writer, r *ledger.Request) error { return s.Give(io.MultiWriter(w, &moved), r) })
+	step := func(what string, work func()) {
+		s.timed(what, work)
+		fmt.Printf("  %d MB moved\n", moved>>20)
+		moved = 0
+	}
+	var l *ledger.Ledger
+	open := func() { l = fx.Must(ledger.Open(away, s.genesis)) }
+	step("starting", open)
+	step("until it serves", func() {
+		if fx.Must(l.CatchUp(fx.Must(s.Target()), from(counting))) {
+			fx.Must(0, l.Close())
+			open()
+		}
+	})
+	began := time.Now()
+	step("until it has replayed the warm history", func() {
+		fx.Must(0, l.Backfill(from(counting), func() { fmt.Println("ready after", time.Since(began)) }))
+	})
+	l.Close()
 }

@@ -5,16 +5,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// A fetched state becomes a checkpoint like any other: a full layer for each directory that differs from the
-// layers below. Only those are fetched, from the root down, each against the hash that its parent has for it.
+// A fetched state becomes a checkpoint like any other: a layer for each directory that differs from the layers below.
+// Only those are fetched, and if possible only their changes: from the root down, each against the hash that its parent has for it.
 //
 // A later checkpoint may rest on the layers below the new one. So before a directory gets a layer
 // under a checkpoint, it is detached: it gets a full layer at that checkpoint too.
@@ -23,10 +26,14 @@ import (
 type stateFetcher struct {
 	*fetcher
 	head  format.Head
+	below uint64 // the size of the checkpoint before
 	above uint64 // the size of the next checkpoint, or 0 if there is none
-	batch *batch
-	queue []dirRef              // whose parents have been checked
-	held  map[format.Stamp]bool // those that have children in the state
+
+	mu     sync.Mutex // for the rest, while directories are checked side by side
+	batch  *batch
+	queue  []dirRef              // whose parents have been checked
+	wholly []dirRef              // whose changes were of no use
+	held   map[format.Stamp]bool // those that have children in the state
 }
 
 // fetchState writes the state at a head, and has commit add to the last batch, which makes it a checkpoint.
@@ -72,12 +79,17 @@ func (s *stateFetcher) putLayers(h *format.Header) (err error) {
 	if err != nil {
 		return err
 	}
+	if s.below, _, err = s.vectorBefore(s.head.Size); err != nil && !errors.Is(err, ErrExpired) {
+		return err
+	}
 	s.need(dirRef{id: rootDir, hash: h.Files, root: rootDir})
 	s.need(dirRef{id: registryDir, hash: h.Registry, root: registryDir})
 	for len(s.queue) > 0 {
 		lacking, err := s.takeStored()
-		if err == nil && len(lacking) > 0 {
+		for err == nil && len(lacking) > 0 {
 			err = s.fetchDirs(lacking)
+			lacking = s.wholly
+			s.wholly = nil
 		}
 		if err != nil {
 			return err
@@ -92,31 +104,55 @@ func (s *stateFetcher) need(d dirRef) {
 	}
 }
 
-// takeStored goes through the queue until it has found enough for one request that this ledger does not have.
+// onAllCores calls do with each number below a count.
+func onAllCores(count int, do func(i int) error) error {
+	var group errgroup.Group
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxDirsChecked))
+	for i := range count {
+		group.Go(func() error { return do(i) })
+	}
+	return group.Wait()
+}
+
+// maxDirsChecked bounds the directories that are in memory at once.
+const maxDirsChecked = 8
+
+// takeStored takes enough from the queue for one request, and returns those that this ledger does not have.
 func (s *stateFetcher) takeStored() (lacking []dirRef, err error) {
-	for len(s.queue) > 0 && len(lacking) < maxDirsAsked && err == nil {
-		d := s.queue[0]
-		s.queue = s.queue[1:]
-		if items, found := s.storedDir(&d, s.head.Size); found {
+	dirs := s.queue[:min(len(s.queue), maxDirsAsked)]
+	s.queue = s.queue[len(dirs):]
+	err = onAllCores(len(dirs), func(i int) error {
+		d := dirs[i]
+		items, isBelow := s.storedDir(&d, s.head.Size)
+		isAbove := false
+		if !isBelow {
+			items, isAbove = s.storedDir(&d, s.above)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		switch {
+		case isBelow:
 			s.descend(&d, items)
-		} else if items, found := s.storedDir(&d, s.above); found {
-			err = s.put(&d, items)
-		} else {
+		case isAbove:
+			return s.put(&d, items)
+		default:
+			d.isHeld = s.below > 1
 			lacking = append(lacking, d)
 		}
-		err = cmp.Or(err, s.Err())
-	}
-	return lacking, cmp.Or(err, s.Pace.wait())
+		return nil
+	})
+	return lacking, cmp.Or(err, s.Err(), s.Pace.wait())
 }
 
 func (s *stateFetcher) fetchDirs(dirs []dirRef) error {
-	request := &Request{piece: pieceDirs, head: s.head, dirs: dirs}
+	request := &Request{piece: pieceDirs, head: s.head, span: Span{s.below, s.head.Size}, dirs: dirs}
 	given := map[format.Stamp]bool{}
+	var changed []changedDir
 	var items []dirItem // of the directory that is arriving
 	var failure error   // of this ledger
 	visit := func(k, page []byte) (err error) {
 		place, isLast := numberIn(k, 0), numberIn(k, 1) == 1
-		if k[0] != answerListing || place >= uint64(len(request.dirs)) {
+		if k[0] != answerListing && k[0] != answerChanges || place >= uint64(len(request.dirs)) {
 			return nil
 		}
 		items, err = appendItems(items, bytes.Clone(page))
@@ -124,11 +160,17 @@ func (s *stateFetcher) fetchDirs(dirs []dirRef) error {
 			return err
 		}
 		d := &request.dirs[place]
-		if given[d.id] || d.check(items) != nil {
+		switch {
+		case given[d.id]:
 			return errForeign
+		case k[0] == answerChanges && d.isHeld:
+			changed = append(changed, changedDir{*d, items})
+		case d.check(items) != nil:
+			return errForeign
+		default:
+			failure = s.put(d, items)
 		}
 		given[d.id] = true
-		failure = s.put(d, items)
 		items = nil
 		return failure
 	}
@@ -140,7 +182,35 @@ func (s *stateFetcher) fetchDirs(dirs []dirRef) error {
 	if errors.Is(err, errNotGiven) {
 		return fmt.Errorf("directory %d: %w", request.dirs[0].id, err)
 	}
-	return cmp.Or(err, failure)
+	if err = cmp.Or(err, failure); err != nil {
+		return err
+	}
+	return onAllCores(len(changed), func(i int) error { return s.putChanges(&changed[i]) })
+}
+
+// A changedDir is a directory, and a layer that is said to make it of the one below.
+type changedDir struct {
+	dirRef
+	changes []dirItem
+}
+
+// putChanges adds that layer if it gives the right hash, and else has the whole directory asked for.
+func (s *stateFetcher) putChanges(d *changedDir) error {
+	after, err := s.readDir(d.id, s.head.Size)
+	if err != nil {
+		return err
+	}
+	after.merge(d.changes, after.items)
+	isRight := isInOrder(d.changes) && d.check(after.items) == nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !isRight {
+		d.isHeld = false
+		s.wholly = append(s.wholly, d.dirRef)
+		return nil
+	}
+	s.descend(&d.dirRef, after.items)
+	return s.putLayer(layer{dir: d.id, size: s.head.Size}, d.changes)
 }
 
 // descend queues the directories in one that has been checked.
@@ -148,23 +218,23 @@ func (s *stateFetcher) descend(d *dirRef, items []dirItem) {
 	s.held[d.id] = true
 	for _, i := range items {
 		if i.record[0] == dirRecord {
-			s.need(dirRef{idOf(i.record[dirValueAt:]), format.Hash(i.record[1:]), d.root, append(slices.Clip(d.path), i.tag)})
+			s.need(dirRef{id: idOf(i.record[dirValueAt:]), hash: format.Hash(i.record[1:]), root: d.root, path: append(slices.Clip(d.path), i.tag)})
 		}
 	}
 }
 
 func (s *stateFetcher) put(d *dirRef, items []dirItem) error {
 	s.descend(d, items)
-	return s.putLayer(d.id, items)
+	return s.putLayer(layer{d.id, s.head.Size, true}, items)
 }
 
-func (s *stateFetcher) putLayer(dir format.Stamp, items []dirItem) error {
+func (s *stateFetcher) putLayer(y layer, items []dirItem) error {
 	if s.above > 0 {
-		if err := s.detach(s.batch, dir, s.above); err != nil {
+		if err := s.detach(s.batch, y.dir, s.above); err != nil {
 			return err
 		}
 	}
-	s.batch.putFullLayer(dir, s.head.Size, items)
+	s.batch.putLayer(y, items)
 	return s.commitIfFull(s.batch)
 }
 
@@ -177,11 +247,11 @@ func (s *stateFetcher) hideIfGone(dir format.Stamp) error {
 	if err != nil || len(before.items) == 0 {
 		return err
 	}
-	return s.putLayer(dir, nil)
+	return s.putLayer(layer{dir, s.head.Size, true}, nil)
 }
 
-func (b *batch) putFullLayer(dir format.Stamp, size uint64, items []dirItem) {
-	w := layerWriter{batch: b, layer: layer{dir: dir, size: size, full: true}}
+func (b *batch) putLayer(y layer, items []dirItem) {
+	w := layerWriter{batch: b, layer: y}
 	for _, i := range items {
 		w.add(i.tag, i.record)
 	}
@@ -201,7 +271,7 @@ func (l *Ledger) detach(b *batch, dir format.Stamp, checkpoint uint64) error {
 	if err = cmp.Or(err, l.deleteLayer(b, dir, checkpoint)); err != nil {
 		return err
 	}
-	b.putFullLayer(dir, checkpoint, s.items)
+	b.putLayer(layer{dir, checkpoint, true}, s.items)
 	return nil
 }
 

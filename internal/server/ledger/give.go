@@ -79,7 +79,7 @@ func (l *Ledger) Give(w io.Writer, r *Request) error {
 	case pieceTally:
 		err = g.tally(r.head.Size)
 	case pieceDirs:
-		err = g.dirs(r.dirs, r.head.Size)
+		err = g.dirs(r.dirs, r.head.Size, r.span.From)
 	case pieceLack:
 		if !l.isRemains {
 			err = g.value(new(l.Lack()))

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
@@ -53,17 +55,23 @@ func (g *giver) tally(size uint64) error {
 
 // dirs gives those that it has, as they were at a size. Most are the same at a checkpoint
 // near that, and can then be given whatever else is damaged or wanted.
-func (g *giver) dirs(dirs []dirRef, size uint64) error {
+func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 	g.of.lend(size)
 	next, _ := g.checkpointFrom(size + 1)
 	checkpoints := []uint64{size, cmp.Or(next, math.MaxUint64)}
 	var unmatched []int
 	for i := range dirs {
+		if changes, found := g.changes(&dirs[i], Span{since, size}); found {
+			if err := cmp.Or(g.listing(answerChanges, i, changes), g.alive()); err != nil {
+				return err
+			}
+			continue
+		}
 		items, found := g.storedDir(&dirs[i], checkpoints...)
 		if !found {
 			unmatched = append(unmatched, i)
 		}
-		if err := cmp.Or(g.listing(i, items), g.alive()); err != nil {
+		if err := cmp.Or(g.listing(answerListing, i, items), g.alive()); err != nil {
 			return err
 		}
 	}
@@ -75,11 +83,40 @@ func (g *giver) dirs(dirs []dirRef, size uint64) error {
 		return nil
 	}
 	for _, i := range unmatched {
-		if err := cmp.Or(g.listing(i, v.items(&dirs[i])), g.alive()); err != nil {
+		if err := cmp.Or(g.listing(answerListing, i, v.items(&dirs[i])), g.alive()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// changes returns the items that a directory has got between two sizes, if its layers tell. They may miss a file that came
+// just before the first size and went just after. The taker then finds the wrong hash, and asks for all items.
+func (g *giver) changes(d *dirRef, s Span) (items []dirItem, found bool) {
+	if !d.isHeld || g.of.isRemains {
+		return nil, false
+	}
+	errEnough := errors.New("the taker has the rest")
+	err := g.rewinding(s.To, func(r *rewind) (err error) {
+		if items, err = r.layer(d.id); err != nil {
+			return err
+		}
+		return g.eachPage(d.id, r.checkpoint, func(y layer, _, page []byte) (err error) {
+			switch {
+			case y.size <= s.From:
+				return errEnough
+			case y.full:
+				return errors.New("it has been written anew")
+			}
+			items, err = appendItems(items, bytes.Clone(page))
+			return err
+		})
+	})
+	newest := make([]dirItem, len(items))
+	for i, at := range stableOrder(items) {
+		newest[i] = items[at]
+	}
+	return slices.CompactFunc(newest, func(i, j dirItem) bool { return i.tag == j.tag }), len(items) > 0 && err == errEnough
 }
 
 // storedDir returns a directory, if it has its hash at the last checkpoint of at most one of some sizes.
@@ -92,12 +129,19 @@ func (l *Ledger) storedDir(d *dirRef, sizes ...uint64) ([]dirItem, bool) {
 	return nil, false
 }
 
+func isInOrder(items []dirItem) bool {
+	for i := 1; i < len(items); i++ {
+		if items[i-1].compare(items[i]) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // check fails unless some items are those of the directory.
 func (d *dirRef) check(items []dirItem) error {
-	for i, item := range items {
-		if len(item.record) == 0 || i > 0 && items[i-1].compare(item) >= 0 {
-			return errLayer
-		}
+	if !isInOrder(items) || slices.ContainsFunc(items, func(i dirItem) bool { return len(i.record) == 0 }) {
+		return errLayer
 	}
 	if len(items) == 0 {
 		return errors.New("the directory is not there")
@@ -136,7 +180,7 @@ func (v *View) items(d *dirRef) (items []dirItem) {
 }
 
 // listing writes the items of the directory at a place in the request, if there are any.
-func (g *giver) listing(place int, items []dirItem) error {
+func (g *giver) listing(kind byte, place int, items []dirItem) error {
 	var page []byte
 	for i, item := range items {
 		page = appendItem(page, item.tag, item.record)
@@ -146,7 +190,7 @@ func (g *giver) listing(place int, items []dirItem) error {
 		} else if len(page) < pageBytes {
 			continue
 		}
-		if err := g.out.put(key(answerListing, uint64(place), isLast), page); err != nil {
+		if err := g.out.put(key(kind, uint64(place), isLast), page); err != nil {
 			return err
 		}
 		page = page[:0]

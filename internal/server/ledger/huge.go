@@ -27,6 +27,8 @@ const (
 	maxPassDepth = 16
 	// A goroutine takes this many bytes of pages, or at least this many leaves.
 	hashedAtOnce, outlinedAtOnce = 1 << 20, 1 << 16
+	// keptParts is enough for one epoch.
+	keptParts = epochWeight
 )
 
 // A hugeDir is such a directory.
@@ -36,6 +38,9 @@ type hugeDir struct {
 	checkpoint uint64
 	undo       [][]byte // the first pages, which lie over the layers at the checkpoint
 	stored     [][]byte // the keys of the others, in the order of eachPage
+
+	mu    sync.Mutex
+	parts map[itemPlace][]dirItem // those that were read last, by their first places
 }
 
 // An itemPlace is an index into the pages of a hugeDir, and an offset in that page.
@@ -260,24 +265,49 @@ type hugePart struct {
 	places []itemPlace // in the order of their tags
 }
 
-func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) error {
+func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) (err error) {
+	if len(p.places) == 0 {
+		return p.open(stub, p.dir, nil, depth)
+	}
+	p.mu.Lock()
+	items := p.parts[p.places[0]]
+	p.mu.Unlock()
+	if items == nil {
+		if items, err = p.read(); err != nil {
+			return err
+		}
+		p.keep(items)
+	}
+	return p.open(stub, p.dir, items, depth)
+}
+
+func (p hugePart) keep(items []dirItem) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.parts == nil || len(p.parts) >= keptParts {
+		p.parts = map[itemPlace][]dirItem{}
+	}
+	p.parts[p.places[0]] = items
+}
+
+func (p hugePart) read() ([]dirItem, error) {
 	items := make([]dirItem, len(p.places))
 	for i, at := range p.places {
 		if items[i].record != nil {
 			continue
 		}
 		if err := p.withPage(at.page, func(page []byte) { p.takeItems(items, at.page, page) }); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if !slices.ContainsFunc(items, func(i dirItem) bool { return len(i.record) == 0 }) {
-		return p.open(stub, p.dir, items, depth)
+		return items, nil
 	}
 	if err := p.checkKept(p.checkpoint); err != nil && p.isRewound {
 		p.views.clear()
-		return err
+		return nil, err
 	}
-	return p.explain(errLayer)
+	return nil, p.explain(errLayer)
 }
 
 // takeItems fills in those that are in a page.
@@ -308,4 +338,24 @@ func (d *hugeDir) withPage(number uint32, use func(page []byte)) error {
 	}
 	use(page)
 	return closer.Close()
+}
+
+// readAhead reads, on all cores, the parts of huge directories that some structures are about to look at one by one.
+func (v *View) readAhead(counted []format.Counted) {
+	if !v.holdsHugeDir() {
+		return
+	}
+	var reading errgroup.Group
+	reading.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range counted {
+		for changes := range slices.Chunk(counted[i].Structure.Update.Changes, 32) {
+			reading.Go(func() error {
+				for j := range changes {
+					v.PathVersions(new(merkle.Walk), changes[j].Path)
+				}
+				return nil
+			})
+		}
+	}
+	reading.Wait()
 }

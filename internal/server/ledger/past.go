@@ -40,6 +40,7 @@ func (a Archive) Trace(at, head uint64, path format.Path) (*proof.Trace, error) 
 	}
 	then, err := a.prove(min(max(number, horizon), at), head, func(v *View, w *merkle.Walk) (err error) {
 		if v.PathVersions(w, path); t.Epoch != nil {
+			v.readAhead(t.Counted)
 			_, _, err = v.ReplayPath(w, &t.Epoch.Header, t.Counted, path)
 		}
 		return err

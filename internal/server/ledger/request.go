@@ -44,6 +44,7 @@ const (
 	answerProof    = '?' // -> hashes that lead to the head
 	answerUnproven = '~' // -> leaves for which the ledger cannot read the proof
 	answerListing  = 'D' // place in the request, 1 for the last page and else 0 -> items
+	answerChanges  = 'C' // the same for a layer that goes over the directory as it was at span.From
 	answerCut      = '>' // the first epoch for which there was no room
 	answerWhole    = '!' // nothing is left out that was asked for and should be there
 	answerAlive    = '.' // the ledger is still at work
@@ -58,6 +59,8 @@ type dirRef struct {
 	// The tags in path lead to it from root.
 	root format.Stamp
 	path []format.Tag
+	// isHeld says that the taker has an earlier version, and would like only the changes.
+	isHeld bool
 }
 
 func (d *dirRef) Code(c *codec.Coder) {
@@ -65,6 +68,7 @@ func (d *dirRef) Code(c *codec.Coder) {
 	d.hash.Code(c)
 	codec.Uint(c, &d.root)
 	codec.Each(c, &d.path, 1<<20, func(c *codec.Coder, tag *format.Tag) { c.Fixed(tag[:]) })
+	c.Bool(&d.isHeld)
 }
 
 func (r *Request) Code(c *codec.Coder) {

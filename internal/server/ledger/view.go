@@ -96,6 +96,7 @@ func (l *Ledger) reapply(v *View, w *merkle.Walk, e *Epoch) (apply *state.EpochB
 
 // step applies an epoch once more, and checks the outcome.
 func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
+	v.readAhead(e.Counted)
 	w := new(merkle.Walk)
 	apply, work := l.reapply(v, w, e)
 	if err := w.Err(); err != nil {

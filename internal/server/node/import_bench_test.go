@@ -50,9 +50,11 @@ func afterImport(b *testing.B, isVouched bool) {
 
 	timed("stat", func() { fx.Must(c.Client("bob").Stat(ctx, "/big/0")) })
 	bob := c.Client("bob")
-	timed("log", func() {
-		fx.Must(0, bob.Log(fmt.Sprint("/big/", *importedFiles*9/10)).Each(ctx, func(client.Version) bool { return true }))
-	})
+	log := func(file int, toTheEnd bool) {
+		fx.Must(0, bob.Log(fmt.Sprint("/big/", file)).Each(ctx, func(client.Version) bool { return toTheEnd }))
+	}
+	timed("log-versions", func() { log(*importedFiles*95/100, false) })
+	timed("log", func() { log(*importedFiles*9/10, true) }) // which also reads the import, to prove that the path was empty before
 	timed("old-stat", func() { fx.Must(fx.Must(bob.ViewAt(ctx, halfWay)).Stat(ctx, "/big/0")) })
 }
 
