@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/loopback"
+	"forkguard.dev/forkguard/internal/server/blocks"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/node"
 )
@@ -27,8 +28,9 @@ type Cluster struct {
 	Genesis []byte
 	// TreeMemory is that of node.Config, for the nodes that are started from now on.
 	TreeMemory int
-	// WarmFor is the same.
+	// WarmFor and S3 are the same.
 	WarmFor time.Duration
+	S3      *blocks.S3Config
 
 	t     testing.TB
 	dir   string
@@ -48,10 +50,13 @@ func Start(t testing.TB, nodes int, users ...string) *Cluster {
 	return start(t, nodes, users, func(*Cluster) {})
 }
 
-// StartCooling is Start for a cluster whose history becomes cold within seconds.
-func StartCooling(t testing.TB, nodes int, users ...string) *Cluster {
+// StartCooling is Start for a cluster whose history becomes cold within seconds. s3 may be nil.
+func StartCooling(t testing.TB, nodes int, s3 *blocks.S3Config) *Cluster {
 	t.Helper()
-	return start(t, nodes, users, func(c *Cluster) { c.WarmFor = 200 * time.Millisecond })
+	return start(t, nodes, nil, func(c *Cluster) {
+		c.WarmFor = 200 * time.Millisecond
+		c.S3 = s3
+	})
 }
 
 // start calls founded before any node runs.
@@ -104,7 +109,7 @@ func (c *Cluster) start(i int, l net.Listener) {
 	}
 	n, err := node.Start(node.Config{
 		KeyFile: filepath.Join(c.NodeDir(i), "key"), DataDir: filepath.Join(c.NodeDir(i), "data"),
-		Genesis: c.Genesis, Listener: l, Join: all, Clock: c.clock(i), TreeMemory: c.TreeMemory, WarmFor: c.WarmFor,
+		Genesis: c.Genesis, Listener: l, Join: all, Clock: c.clock(i), TreeMemory: c.TreeMemory, WarmFor: c.WarmFor, S3: c.S3,
 	})
 	c.must(err)
 	c.nodes[i] = n

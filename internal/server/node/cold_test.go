@@ -14,7 +14,9 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/memorys3"
 	"forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/blocks"
 	"forkguard.dev/forkguard/internal/server/node"
 )
 
@@ -26,10 +28,10 @@ type coldCluster struct {
 	epochs []uint64 // of the versions
 }
 
-func startCold(t *testing.T, nodes int) *coldCluster {
+func startCold(t *testing.T, nodes int, s3 *blocks.S3Config) *coldCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	c := &coldCluster{Cluster: inproc.StartCooling(t, nodes), t: t, ctx: ctx}
+	c := &coldCluster{Cluster: inproc.StartCooling(t, nodes, s3), t: t, ctx: ctx}
 	fx.Must(c.Client("carol").WriteFile(ctx, "/carol", nil))
 	c.CloseClient("carol")
 	for i := range 5 {
@@ -74,7 +76,7 @@ func (c *coldCluster) backupJob() *backup.Job {
 func TestColdHistoryOutlastsEveryDisk(t *testing.T) {
 	t.Parallel()
 	const nodes = 4
-	c := startCold(t, nodes)
+	c := startCold(t, nodes, nil)
 	for n := range nodes {
 		c.Stop(n)
 		fx.Must(0, os.RemoveAll(filepath.Join(c.data(n), "blocks"))) // with a new ledger too, it would get the epochs from the log
@@ -85,9 +87,19 @@ func TestColdHistoryOutlastsEveryDisk(t *testing.T) {
 	c.checkPast()
 }
 
+func TestColdHistoryIsInTheObjectStore(t *testing.T) {
+	t.Parallel()
+	_, s3 := memorys3.Start(t)
+	c := startCold(t, 1, &blocks.S3Config{Config: s3})
+	c.Stop(0)
+	fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks")))
+	c.Restart(0)
+	c.checkPast()
+}
+
 func TestABackupHoldsColdHistory(t *testing.T) {
 	t.Parallel()
-	c := startCold(t, 1)
+	c := startCold(t, 1, nil)
 	c.CloseClient("alice")
 	c.CloseClient("bob")
 	job := c.backupJob()
@@ -105,7 +117,7 @@ func TestABackupHoldsColdHistory(t *testing.T) {
 
 func TestLostColdHistoryIsReportedAndStopsNoWork(t *testing.T) {
 	t.Parallel()
-	c := startCold(t, 1)
+	c := startCold(t, 1, nil)
 	c.Stop(0)
 	fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks")))
 	c.Restart(0)
