@@ -57,7 +57,7 @@ func (ed *editor) hardLink(c *format.Change, leaf *merkle.Node, e *format.Entry)
 	}
 	added := name{location: ed.locate(c.To), path: c.To, entry: *e, isNew: true}
 	added.entry.Name = c.Name
-	added.entry.Version = ed.stamp
+	ed.setVersion(&added.entry)
 	return ed.setNames(e.ID, append(names, added))
 }
 
@@ -142,7 +142,7 @@ func (ed *editor) writeEveryName(path format.Path, e *format.Entry) format.Statu
 		own := n.entry.Name
 		n.entry = *e
 		n.entry.Name = own
-		n.entry.Version = ed.stamp
+		ed.setVersion(&n.entry)
 		status = cmp.Or(ed.permit(n.path), ed.storeCopy(n))
 	}
 	return status
@@ -249,8 +249,9 @@ func (ed *editor) releaseOrDetach(path format.Path, leaf *merkle.Node, e *format
 		return status
 	}
 	*ed = before
-	list := ed.records.locations(ed.walk, e.ID)
-	ed.records.setLocations(ed.walk, e.ID, list.detach(ed.locate(path)))
+	others := ed.records.locations(ed.walk, e.ID).detach(ed.locate(path))
+	ed.records.setLocations(ed.walk, e.ID, others)
+	ed.account.keepsBytes = others != nil
 	return ed.countLinked(path, -1)
 }
 
