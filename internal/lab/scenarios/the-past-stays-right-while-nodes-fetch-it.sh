@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three writers save while one node after another gets an empty disk, an old one or a damaged ledger, and is killed as it
 # fetches the history. Readers ask about the past all the while, and backups are made. No answer may be wrong, and no
-# history may be called lost. ROUNDS, SEED and RETENTION vary the run.
+# history may be called lost. ROUNDS, SEED, RETENTION and WARM (as in warm_history) vary the run.
 . "$(dirname "$0")/rebuild.bash"
 RANDOM=${SEED:-1}; writers="w0 w1 w2"
 "$FG" dev up $C --users ada,reader,auditor,${writers// /,} >/dev/null 2>&1 || exit 2
@@ -11,7 +11,7 @@ for w in $writers; do as $w mkdir /$w || exit 2; done
 "$FG" dev down $C; [ ${#addrs[@]} = 3 ] || exit 2
 for n in 0 1 2; do ln -s $C/nodes/$n $T/n$n; done
 cp $C/genesis $T/genesis
-start() { local n; for n; do run $n --listen ${addrs[$n]}; done; }
+start() { local n; for n; do run $n --listen ${addrs[$n]} --warm-history ${WARM:-5m}; done; }
 # The log of a rebuilt cluster does not go back to the first epoch, so an empty node must fetch a state.
 start_and_listen 0 1; must_rebuild 0 0 1; start 2; is_left_behind 2; rejoin 2; ready 0 1 2
 mkdir $T/archivist; cp -a $T/n0/{key,genesis} $T/archivist # each start of a node rewrites its genesis
