@@ -18,6 +18,7 @@ type profile struct {
 	crowd              int
 	retention          time.Duration // the default of 30 days, if zero
 	warmHistory        time.Duration // the default of five minutes, if zero
+	treeCache          int           // bytes of memory for each node's tree, unless 0
 	fullJoin           bool          // every node is started with the present list of nodes
 	ownDisks           bool          // each node has a file system of its own, which can be filled
 	loopDisks          bool          // each node has an ext4 of its own, which can lose power or hang
@@ -61,7 +62,9 @@ var profiles = map[string]profile{
 	"full":       {nodes: 3, scenarios: []string{"fill-disks"}, pace: 1, ownDisks: true},
 	"power": {nodes: 3, scenarios: []string{"power-loss", "power-loss", "power-and-disk", "hung-disk", "failing-disk", "failing-disk"},
 		harass: true, pace: 1, loopDisks: true},
-	"damage":   {nodes: 3, scenarios: []string{"damage"}, harass: true, pace: 1},
+	"damage": {nodes: 3, scenarios: []string{"damage"}, harass: true, pace: 1},
+	"paged": {nodes: 3, scenarios: slices.Concat(everyday, []string{"damage", "damage-pages", "damage-pages", "damage-pages"}),
+		harass: true, pace: 1, treeCache: 16 << 10},
 	"commands": {nodes: 3, scenarios: []string{"put-trees", "restore", "revoke"}, harass: true, pace: 1},
 	"jobs":     {nodes: 3, scenarios: slices.Concat(everyday, []string{"rekey", "revoke-token"}), harass: true, pace: 1, builders: true},
 	"malice":   {nodes: 3, scenarios: []string{"trick"}, pace: 1},
