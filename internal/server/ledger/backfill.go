@@ -269,6 +269,7 @@ func (f *fetcher) firstCheckpointGiven(sizes Span) (uint64, error) {
 // replay applies stored epochs to the checkpoint before them, in a second tree, and makes
 // more checkpoints on the way and at the end. next is the size of the one that is there already.
 func (f *fetcher) replay(s Span, next uint64) error {
+	f.detached = map[format.Stamp]uint64{}
 	past := f.diskOnly()
 	defer past.dropTree(pastTree)
 	header, err := f.Header(s.From - 1)
@@ -335,7 +336,10 @@ func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next 
 		b.putCheckpoint(to.Size(), to.State.Vector, to.State.Tally)
 		changed, err := b.putDirs(from.version, to.version, to.Size(), past.dirUsages)
 		for dir := range changed {
-			err = cmp.Or(err, f.detach(b, dir, above))
+			if f.detached[dir] != above {
+				f.detached[dir] = above
+				err = cmp.Or(err, f.detach(b, dir, above))
+			}
 		}
 		if err != nil {
 			return err

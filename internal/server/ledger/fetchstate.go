@@ -123,8 +123,11 @@ func (s *stateFetcher) takeStored() (lacking []dirRef, err error) {
 	s.queue = s.queue[len(dirs):]
 	err = onAllCores(len(dirs), func(i int) error {
 		d := dirs[i]
-		items, isBelow := s.storedDir(&d, s.head.Size)
-		isAbove := false
+		var items []dirItem
+		var isBelow, isAbove bool
+		if !d.isHeld {
+			items, isBelow = s.storedDir(&d, s.head.Size)
+		}
 		if !isBelow {
 			items, isAbove = s.storedDir(&d, s.above)
 		}
@@ -132,7 +135,7 @@ func (s *stateFetcher) takeStored() (lacking []dirRef, err error) {
 		defer s.mu.Unlock()
 		switch {
 		case isBelow:
-			s.descend(&d, items)
+			s.descend(&d, items, nil)
 		case isAbove:
 			return s.put(&d, items)
 		default:
@@ -200,7 +203,8 @@ func (s *stateFetcher) putChanges(d *changedDir) error {
 	if err != nil {
 		return err
 	}
-	after.merge(d.changes, after.items)
+	before := after.items
+	after.merge(d.changes, before)
 	isRight := isInOrder(d.changes) && d.check(after.items) == nil
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -209,22 +213,27 @@ func (s *stateFetcher) putChanges(d *changedDir) error {
 		s.wholly = append(s.wholly, d.dirRef)
 		return nil
 	}
-	s.descend(&d.dirRef, after.items)
+	s.descend(&d.dirRef, after.items, before)
 	return s.putLayer(layer{dir: d.id, size: s.head.Size}, d.changes)
 }
 
-// descend queues the directories in one that has been checked.
-func (s *stateFetcher) descend(d *dirRef, items []dirItem) {
+// descend queues the directories in one that has been checked. Its earlier items, if they are at hand, tell which have changed.
+func (s *stateFetcher) descend(d *dirRef, items, before []dirItem) {
 	s.held[d.id] = true
 	for _, i := range items {
-		if i.record[0] == dirRecord {
-			s.need(dirRef{id: idOf(i.record[dirValueAt:]), hash: format.Hash(i.record[1:]), root: d.root, path: append(slices.Clip(d.path), i.tag)})
+		if i.record[0] != dirRecord {
+			continue
 		}
+		child := dirRef{id: idOf(i.record[dirValueAt:]), hash: format.Hash(i.record[1:]), root: d.root, path: append(slices.Clip(d.path), i.tag)}
+		if at, found := slices.BinarySearchFunc(before, i, dirItem.compare); found {
+			child.isHeld = !bytes.HasPrefix(before[at].record, i.record[:dirValueAt])
+		}
+		s.need(child)
 	}
 }
 
 func (s *stateFetcher) put(d *dirRef, items []dirItem) error {
-	s.descend(d, items)
+	s.descend(d, items, nil)
 	return s.putLayer(layer{d.id, s.head.Size, true}, items)
 }
 

@@ -60,9 +60,16 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 	next, _ := g.checkpointFrom(size + 1)
 	checkpoints := []uint64{size, cmp.Or(next, math.MaxUint64)}
 	var unmatched []int
+	var changes [8 * maxDirsChecked][]dirItem
 	for i := range dirs {
-		if changes, found := g.changes(&dirs[i], Span{since, size}); found {
-			if err := cmp.Or(g.listing(answerChanges, i, changes), g.alive()); err != nil {
+		if i%len(changes) == 0 {
+			onAllCores(min(len(changes), len(dirs)-i), func(j int) error {
+				changes[j] = g.changes(&dirs[i+j], Span{since, size})
+				return nil
+			})
+		}
+		if layer := changes[i%len(changes)]; len(layer) > 0 {
+			if err := cmp.Or(g.listing(answerChanges, i, layer), g.alive()); err != nil {
 				return err
 			}
 			continue
@@ -90,11 +97,11 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 	return nil
 }
 
-// changes returns the items that a directory has got between two sizes, if its layers tell. They may miss a file that came
+// changes returns the items that a directory has got between two sizes, or none if its layers do not tell. They may miss a file that came
 // just before the first size and went just after. The taker then finds the wrong hash, and asks for all items.
-func (g *giver) changes(d *dirRef, s Span) (items []dirItem, found bool) {
+func (g *giver) changes(d *dirRef, s Span) (items []dirItem) {
 	if !d.isHeld || g.of.isRemains {
-		return nil, false
+		return nil
 	}
 	errEnough := errors.New("the taker has the rest")
 	err := g.rewinding(s.To, func(r *rewind) (err error) {
@@ -112,11 +119,14 @@ func (g *giver) changes(d *dirRef, s Span) (items []dirItem, found bool) {
 			return err
 		})
 	})
+	if err != errEnough {
+		return nil
+	}
 	newest := make([]dirItem, len(items))
 	for i, at := range stableOrder(items) {
 		newest[i] = items[at]
 	}
-	return slices.CompactFunc(newest, func(i, j dirItem) bool { return i.tag == j.tag }), len(items) > 0 && err == errEnough
+	return slices.CompactFunc(newest, func(i, j dirItem) bool { return i.tag == j.tag })
 }
 
 // storedDir returns a directory, if it has its hash at the last checkpoint of at most one of some sizes.

@@ -139,7 +139,8 @@ type Fetch struct {
 type fetcher struct {
 	*Ledger
 	Fetch
-	unanswered bool // some source has failed, and might have had more
+	unanswered bool                    // some source has failed, and might have had more
+	detached   map[format.Stamp]uint64 // at which checkpoint the present replay has detached each directory
 }
 
 func (l *Ledger) newFetcher(f Fetch) *fetcher {

@@ -22,6 +22,9 @@ const (
 	undoEmptied = 2 // directory -> epoch
 )
 
+// undoPageBytes is small, since a reader of one directory unpacks a whole page.
+const undoPageBytes = 16 << 10
+
 // putUndo adds the log of epochs that are in the tries, and end in a checkpoint.
 func (b *batch) putUndo(from *Epoch, epochs []*Epoch) error {
 	if len(epochs) == 0 {
@@ -40,7 +43,7 @@ func (b *batch) putUndoLog(u *undoLog, s Span) {
 	var page []byte
 	for i, r := range u.records {
 		page = cold.AppendRecord(page, r)
-		if len(page) >= pageBytes || i == len(u.records)-1 {
+		if len(page) >= undoPageBytes || i == len(u.records)-1 {
 			b.buf = s2.Encode(b.buf[:cap(b.buf)], page)
 			b.Set(append(key(keyUndo, s.To, undoPage), r.Key...), b.buf, nil)
 			page = page[:0]
