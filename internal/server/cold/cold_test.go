@@ -180,3 +180,16 @@ func TestEveryRetainedStateSurvivesMergesAndSweeps(t *testing.T) {
 		}
 	}
 }
+
+// A merge would otherwise take a key that was made, removed and made again for one that came and went.
+func TestANetChangeSaysHowItsKeyEnded(t *testing.T) {
+	blocks := store{}
+	var link Link
+	s := blocks.sink(0).NewSplitter()
+	must(0, errors.Join(s.Add(Change{Epoch: 1, Before: []byte("old"), IsGone: true}), s.Add(Change{Epoch: 2}), s.Close(&link)))
+	var net []Change
+	must(0, EachChange(Source(blocks.read).Scan(link.Net, Keys{}), func(c Change) error { net = append(net, c); return nil }))
+	if len(net) != 1 || string(net[0].Before) != "old" || net[0].IsGone {
+		t.Errorf("the net changes are %+v", net)
+	}
+}

@@ -235,6 +235,37 @@ func TestASnapshotOfAColdStateOutlastsItsNeighbours(t *testing.T) {
 	})
 }
 
+func (c *cooler) update(changes ...format.Change) (size uint64) {
+	c.save(fx.Update(c.client.Policy, changes...), 0)
+	return c.Size()
+}
+
+func TestAColdSnapshotKeepsAFileThatWarmHistoryHasRemoved(t *testing.T) {
+	c := newCooler(newWanderer(t, 0))
+	c.snapshot(0, c.update(c.write("a")))
+	c.coolAll()
+	c.limit(ledger.Limits{Horizon: c.update(fx.Do(format.Remove, "a"))})
+	c.sweep()
+	c.checkAnswers()
+}
+
+// An earlier state is shown neither change of the second run. It must not be shown the removal alone, from this ledger's own log.
+func TestAFileThatCameAndWentInARunIsInNoEarlierState(t *testing.T) {
+	c := newCooler(newWanderer(t, 0))
+	c.update(c.write("a"))
+	c.update(c.write("a"))
+	c.coolAll()
+	c.update(c.write("b"))
+	fx.Must(0, c.Checkpoint(unpaced))
+	other := c.Fork(c.update(fx.Do(format.Remove, "b")))
+	defer other.Close()
+	fx.Must(0, other.Checkpoint(unpaced))
+	c.Cool(fx.Must(other.MakeRun(c.Size(), 0, c.sink())))
+	c.sweep()
+	c.Restart()
+	c.checkAnswers()
+}
+
 func TestColdHistoryLeavesTheLedger(t *testing.T) {
 	c := newCooler(newWanderer(t, 0))
 	const epochs = 400

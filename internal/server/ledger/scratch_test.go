@@ -1,16 +1,20 @@
 package ledger_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
-func TestScratchFilesCountOnlyFromASizeOn(t *testing.T) {
+func TestScratchFilesCountOnlyFromASizeOn(t *testing.T)      { testScratchFiles(t, false) }
+func TestScratchFilesOfColdHistoryCountTheSame(t *testing.T) { testScratchFiles(t, true) }
+
+func testScratchFiles(t *testing.T, isCold bool) {
 	team := fixture.NewPresentTeam(0)
 	a := &aging{Server: team.Server(), t: t, team: team, client: team.Client(0)}
-	defer a.Close()
+	defer func() { a.Close() }()
 	save := func(s format.Structure) (size uint64) {
 		t.Helper()
 		if status := a.save(s, 0); status != format.OK {
@@ -41,6 +45,9 @@ func TestScratchFilesCountOnlyFromASizeOn(t *testing.T) {
 		t.Error("a present file is not served")
 	}
 	removed := update(fixture.Do(format.Remove, "cache/f"))
+	if isCold {
+		newCooler(&wanderer{aging: a, rand: rand.New(rand.NewPCG(0, 0))}).coolAll()
+	}
 	if isServed() {
 		t.Error("a removed file is still served, so it would count as lost once it is freed")
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestAPurgeReachesColdHistory(t *testing.T) {
 	t.Parallel()
-	c := startCold(t, 1)
+	c := startCold(t, 1, nil)
 	alice := c.Client("alice")
 	fx.Must(0, alice.Purge(c.ctx, fx.Must(alice.PlanPurge(c.ctx, "/plan"))))
 	carol := c.Client("carol")
