@@ -16,7 +16,6 @@ import (
 )
 
 func TestAQuotaGivesEDQUOTAndShowsInDf(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	root := mountAs(t, cluster, "bob", mount.Options{})
 	check(t, os.MkdirAll(root+"/q/sub", 0o755))
@@ -50,7 +49,6 @@ func TestAQuotaGivesEDQUOTAndShowsInDf(t *testing.T) {
 }
 
 func TestWritebackReportsAQuotaAndThenDefersNothing(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	check(t, cluster.Client("alice").SetQuotas(t.Context(), client.Usage{Bytes: 100}, "bob"))
 	root := mountAs(t, cluster, "bob", mount.Options{Writeback: true})

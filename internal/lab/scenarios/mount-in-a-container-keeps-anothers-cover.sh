@@ -3,4 +3,4 @@
 # mount namespaces for it, nor for a mount that an ordinary user runs.
 # Open bug: expected to fail.
 unshare --pid --fork --mount-proc true || exit 2
-exec unshare --pid --kill-child --mount-proc bash "$(dirname "$0")/container-keeps-its-own-cover.sh" "$@"
+UNLISTED=1 exec unshare --pid --kill-child --mount-proc bash "$(dirname "$0")/container-keeps-its-own-cover.sh" "$@"
