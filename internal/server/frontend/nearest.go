@@ -20,6 +20,12 @@ func (s *session) nearness() uint32 {
 	return maxNearness - uint32(min(bits.Len64(uint64(s.roundTrip/nearEnough)), maxNearness))
 }
 
+// leastRoundTrip returns the shortest that has the voucher's nearness.
+func (s activeVoucher) leastRoundTrip() time.Duration {
+	steps := maxNearness - s.priority>>nearnessShift
+	return time.Duration(1<<steps>>1) * nearEnough
+}
+
 // noteRoundTrip is called for a frame that names a size of the history. If the client knows that
 // only from the last reply, the time since is no less than a round trip. The front's mutex is held.
 func (s *session) noteRoundTrip(size uint64, now time.Time) {

@@ -25,7 +25,7 @@ func TestEpochsAreFewerForLoadAndNotForDistance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const distance = 30 * time.Millisecond
 		c := newBusyScene(t, distance)
-		c.delay = vouchDelay{}
+		c.delay = vouchDelay{least: time.Millisecond} // of a voucher that has gone
 		for _, delay := range []time.Duration{distance, 2 * distance, distance} {
 			c.vouchesTake(delay)
 			if isSlowed := c.Pace().Round(time.Millisecond) > maxCrowdPace; isSlowed != (delay > distance) {

@@ -110,7 +110,7 @@ func (f *Frontend) sample(now time.Time) {
 	}
 	copy(f.past[:], f.past[1:])
 	f.past[len(f.past)-1], f.sampled = sizeSample{f.due, f.vouched.Size}, now
-	f.delay.tick(len(f.seats) > 0)
+	f.delay.tick(f.seats)
 	f.adjustPace(now)
 	f.Ledger.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].due {

@@ -2,11 +2,12 @@ package frontend
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
 const (
-	// leastRise is added to the least delay at each tick, since the nearest voucher may have gone.
+	// leastRise is added to the least delay at each tick, since the fastest voucher may have gone.
 	leastRise  = 10 * time.Microsecond
 	maxAwaited = 4096
 )
@@ -44,9 +45,12 @@ func (d *vouchDelay) vouched(size uint64, now time.Time) {
 	}
 }
 
-func (d *vouchDelay) tick(hasVouchers bool) {
-	if !hasVouchers {
+func (d *vouchDelay) tick(seats []activeVoucher) {
+	canBeThatFast := func(s activeVoucher) bool { return s.leastRoundTrip() <= d.least }
+	if len(seats) == 0 {
 		d.awaited = nil
+	} else if !slices.ContainsFunc(seats, canBeThatFast) {
+		d.least = d.last
 	}
 	d.usual += (d.last - d.usual) / 16
 	if len(d.awaited) == 0 { // or an idle cluster would go by its last delay for ever
