@@ -1,29 +1,34 @@
 #!/usr/bin/env bash
-# Measures the mount beside GlusterFS (replica 3) and MooseFS (three copies,
-# fsync on), all on this machine and in one run, and prints a Markdown table of
-# seconds. The systems take turns at each row, and a cell is the median of RUNS,
-# with the worst in brackets. Each time also goes to standard error as soon as
-# it is known, for one run takes about five minutes. Every result is checked.
-# "writeback" is left out of the rows that only read, or that sync each file.
+# Measures the mount beside its peers, all on this machine and in one run, and
+# prints a Markdown table of seconds. The systems take turns at each row, and a
+# cell is the median of RUNS, with the worst in brackets. Every result is checked.
+# Each time also goes to standard error at once, with what a Forkguard mount counted.
 #
-# SYSTEMS and PARTS choose columns and rows, and any part can run alone. Not
-# chosen by default are the system "build" (--stale 10s --writeback) and the
-# parts "crowd", "compile", "large" and "memory".
+# SYSTEMS chooses the columns:
+#   default, writeback  Forkguard on three nodes; the latter with --writeback --stale 1s
+#   etcd, redis         JuiceFS on three etcd members, and on one Redis that syncs each write.
+#                       JUICEFS is the path of its program; etcd and redis-server are in PATH
+#   moosefs             three copies, synced
+#   fuse, fuse1s        a loopback with no server, which caches nothing, or for a second
+#   local               the disk itself
+# PARTS chooses the rows, and any part can run alone: see the functions part_*.
+# FORKGUARD is the program to measure, if not this checkout's.
 #
-# Run it as root, with 5 GB free under TMPDIR (30 GB for "large"). It fetches
-# two packages with npm, and what they depend on.
-#   apt-get install glusterfs-server glusterfs-client moosefs-master \
-#     moosefs-chunkserver moosefs-client fuse3 iproute2 git make gcc npm python3-pip
-#   bench/mount.sh
-#   SYSTEMS="default moosefs" PARTS="one crowd" RUNS=3 bench/mount.sh
+# Run it as root, with 15 GB free under TMPDIR. The parts "npm" and "node" fetch
+# two packages, and what they depend on.
+#   apt-get install moosefs-master moosefs-chunkserver moosefs-client \
+#     etcd-server redis-server fuse3 iproute2 curl git make gcc rsync
+#   JUICEFS=/usr/local/bin/juicefs RUNS=3 bench/mount.sh
+#   SYSTEMS=default PARTS="far rival" bench/mount.sh
+#   PARTS="checkout npm venv cargo rsync link" bench/mount.sh
 set -euo pipefail
-# The system and the parts that are not chosen by default add columns and rows, and have no gain to measure. They
-# are off because they lengthen the run, and "large" needs 30 GB. Choose them after a change to --stale, large
-# files or the mount's memory. journal/measuring-the-mount.md is about this script, and docs/mount.md has its
-# results.
-: "${SYSTEMS:=default writeback gluster moosefs local}" # the first two are Forkguard's modes
-: "${PARTS:=one many untar clone status far checkout go npm node python}"
-: "${RUNS:=1}" "${FILES:=2000}" "${LARGE_MB:=2048}"
+# The parts that are not chosen by default add rows, and have no gain to measure. They are off because they
+# lengthen the run. Choose them after a change to leases, or to the mount's memory.
+# journal/measuring-the-mount.md is about this script, and docs/mount.md has its results.
+: "${SYSTEMS:=default writeback ${JUICEFS:+etcd redis }moosefs fuse fuse1s}"
+: "${PARTS:=untar go clone status remove one eight large}"
+: "${RUNS:=1}" "${FILES:=2000}" "${LARGE_MB:=1024}"
+: "${FAR_MS:=30}" "${FAR_LIMIT:=20}" # a far row that takes more seconds is stopped, and shown as "slow"
 repo=$(cd "$(dirname "$0")/.." && pwd)
 
 table() {
@@ -34,7 +39,7 @@ table() {
     for system in $SYSTEMS; do
       awk -F'\t' -v name="$name" -v who="$system" '$1 == name && $2 == who { print $3 }' "$top/results" | sort -g |
         awk '
-          function show(x) { return sprintf(x < 1 ? "%.3f" : "%.2f", x) }
+          function show(x) { return x >= 1e6 ? "slow" : sprintf(x < 1 ? "%.3f" : "%.2f", x) }
           { t[NR] = $1 }
           END {
             if (NR > 0) printf " %s", show((t[int((NR + 1) / 2)] + t[int(NR / 2) + 1]) / 2)
@@ -101,19 +106,47 @@ make_zstd() {
   tar -cf zstd.tar zstd
 }
 
+# A workspace of twenty programs, which needs no network.
+make_crates() {
+  local i
+  for i in $(seq 20); do
+    mkdir -p "crates/p$i/src"
+    printf '[package]\nname = "p%s"\nversion = "0.1.0"\nedition = "2021"\n' "$i" >"crates/p$i/Cargo.toml"
+    echo "fn main() { println!(\"{:?}\", std::collections::BTreeSet::from([$i])) }" >"crates/p$i/src/main.rs"
+  done
+  printf '[workspace]\nmembers = ["p*"]\nresolver = "2"\n' >crates/Cargo.toml
+  tar -cf crates.tar crates
+}
+
+# Objects that make a program of 200 MB.
+make_objects() {
+  local i
+  mkdir objects
+  for i in $(seq 200); do
+    head -c 1M /dev/urandom >"objects/$i"
+    ld -r -b binary -z noexecstack -o "objects/$i.o" "objects/$i"
+  done
+  echo 'int main(void) { return 0; }' | gcc -c -xc -o objects/main.o -
+  gcc -o objects/program objects/*.o
+}
+
 # Every server, address and mount lives in namespaces that end with its run. Each
 # run starts on empty disks, since Forkguard keeps what is removed.
 if [ -z "${work:-}" ]; then
   top=$(mktemp -d)
   trap '[ $? = 0 ] || tail "$top"/run/*.log >&2 || true; rm -rf "$top"' EXIT
   echo "building" >&2
-  (cd "$repo" && go build -o "$top/bin/" ./cmd/forkguard ./bench/smallfiles ./bench/far)
+  go -C "$repo" build -o "$top/bin/" ./bench/{smallfiles,far,loopback}
+  if [ -n "${FORKGUARD:-}" ]; then cp "$FORKGUARD" "$top/bin/forkguard"; else go -C "$repo" build -o "$top/bin/" ./cmd/forkguard; fi
+  if [ -n "${JUICEFS:-}" ]; then cp "$JUICEFS" "$top/bin/juicefs"; fi
   PATH=$top/bin:$(go -C "$repo" env GOROOT)/bin:$PATH
   cd "$top"
   make_tree
   if chosen npm || chosen node; then make_app; fi
   if chosen python; then make_python; fi
   if chosen compile; then make_zstd; fi
+  if chosen cargo; then make_crates; fi
+  if chosen link; then make_objects; fi
   for run in $(seq "$RUNS"); do
     echo "run $run of $RUNS, at a load of $(cut -d' ' -f1 /proc/loadavg)" >&2
     mkdir "$top/run"
@@ -135,29 +168,49 @@ await() {
   return 1
 }
 
-start_forkguard() { [ -d cluster ] || forkguard dev up cluster --nodes 3 --users default,writeback,build; }
+start_forkguard() { [ -d cluster ] || forkguard dev up cluster --nodes 3 --users default,writeback,rival,near1,near2; }
 start_default() { start_forkguard; }
 start_writeback() { start_forkguard; }
-start_build() { start_forkguard; }
+declare -A monitor=([default]=127.0.0.1:9901 [writeback]=127.0.0.1:9902 [rival]=127.0.0.1:9903) mount_pid
 mount_forkguard() {
+  if [ -n "${mount_pid[$1]:-}" ]; then wait "${mount_pid[$1]}"; fi
   rm -rf "cluster/users/$1/cache"
-  ${distance:-} forkguard mount --home "cluster/users/$1" "mnt/$1" "${@:2}" &
+  ${distance:-} forkguard mount --home "cluster/users/$1" --monitor "${monitor[$1]}" "mnt/$1" "${@:2}" &
+  mount_pid[$1]=$!
 }
 mount_default() { mount_forkguard default; }
-mount_writeback() { mount_forkguard writeback --writeback; }
-mount_build() { mount_forkguard build --stale 10s --writeback; }
+mount_writeback() { mount_forkguard writeback --writeback --stale 1s; }
+mount_rival() { distance= mount_forkguard rival; }
 
-start_gluster() {
-  mkdir -p gluster/{state,log,run} /var/lib/glusterd /var/log/glusterfs /run/gluster
-  mount --bind gluster/state /var/lib/glusterd
-  mount --bind gluster/log /var/log/glusterfs
-  mount --bind gluster/run /run
-  glusterd
-  await gluster volume list
-  gluster --mode=script volume create bench replica 3 "$addr:$work"/gluster/brick{1,2,3} force
-  gluster volume start bench
+# JuiceFS keeps its data in a folder: one copy, which it never syncs.
+declare -A metadata=([etcd]=etcd://127.0.0.1:23791,127.0.0.1:23792,127.0.0.1:23793/bench [redis]=redis://127.0.0.1:6379/1)
+format_juicefs() { await juicefs format --storage file --bucket "$work/$1/data/" --trash-days 0 "${metadata[$1]}" bench; }
+mount_juicefs() {
+  rm -rf "$1/cache"
+  juicefs mount --no-usage-report --no-agent --no-syslog --cache-dir "$work/$1/cache" "${metadata[$1]}" "$work/mnt/$1" &
 }
-mount_gluster() { glusterfs --volfile-server=$addr --volfile-id=bench mnt/gluster; }
+start_etcd() {
+  local i url=http://127.0.0.1
+  mkdir etcd
+  for i in 1 2 3; do
+    etcd --name "m$i" --data-dir "etcd/$i" --initial-cluster "m1=$url:23801,m2=$url:23802,m3=$url:23803" \
+      --listen-client-urls "$url:2379$i" --advertise-client-urls "$url:2379$i" \
+      --listen-peer-urls "$url:2380$i" --initial-advertise-peer-urls "$url:2380$i" &
+  done
+  format_juicefs etcd
+}
+start_redis() {
+  mkdir redis
+  redis-server --bind 127.0.0.1 --dir redis --appendonly yes --appendfsync always &
+  format_juicefs redis
+}
+mount_etcd() { mount_juicefs etcd; }
+mount_redis() { mount_juicefs redis; }
+
+start_fuse() { mkdir fuse; }
+start_fuse1s() { mkdir fuse1s; }
+mount_fuse() { loopback "$work/fuse" mnt/fuse & }
+mount_fuse1s() { loopback -cache 1s "$work/fuse1s" mnt/fuse1s & }
 
 start_moosefs() {
   local common="WORKING_USER = root
@@ -197,18 +250,33 @@ remount() {
   mkdir -p "mnt/$1/$1"
 }
 
+# counters prints what a Forkguard mount nearby has counted so far.
+counters() {
+  [ -z "${monitor[$1]:-}" ] || curl -s --noproxy '*' "http://${monitor[$1]}/metrics" |
+    sed -nE 's/^forkguard_(client_)?(round_trips|seals|syncs)_total /\2 /p' || true
+}
+
 # row NAME PREPARE COMMAND times a command in each system's directory. With
 # --writeback the time includes an fsync, so that everything has been saved.
 row() {
+  local before began ended counted status
   for system in $SYSTEMS; do
     "$2" "$system"
+    before=$(counters "$system")
     cd "mnt/$system/$system"
-    local began=$EPOCHREALTIME
-    (eval "$3" >/dev/null) || { echo "$system failed at: $1" >&2 && exit 1; }
-    case $system in writeback | build) sync . ;; esac
-    local ended=$EPOCHREALTIME
+    status=0
+    began=$EPOCHREALTIME
+    (eval "$3" >/dev/null) || status=$?
+    if [ "$system" = writeback ]; then sync .; fi
+    ended=$EPOCHREALTIME
     cd "$work"
-    awk -v OFS='\t' "BEGIN { print \"$1\", \"$system\", $ended - $began }" | tee -a "$top/results" >&2
+    case $status in
+      0) ;;
+      124) began=0 ;; # from timeout
+      *) echo "$system failed at: $1" >&2 && exit 1 ;;
+    esac
+    counted=$(paste <(echo "$before") <(counters "$system") | awk 'NF == 4 { printf "%s %d ", $1, $4 - $2 }')
+    awk -v OFS='\t' "BEGIN { print \"$1\", \"$system\", ($ended - $began) / (${unit:-1}), \"$counted\" }" | tee -a "$top/results" >&2
   done
 }
 warm() { :; }
@@ -236,26 +304,31 @@ need() { everywhere "[ -d $1 ] || tar -xf $top/$1.tar"; }
 # 2 s after the other, when the peers no longer trust their caches unasked.
 cold_and_warm() {
   local each
-  for each in ${SYSTEMS/writeback/}; do
-    SYSTEMS=$each row "$1 after a remount" remount "$2"
+  for each in $SYSTEMS; do
+    SYSTEMS=$each row "$1, cold" remount "$2"
     SYSTEMS=$each row "$1, warm" pause "$2"
   done
 }
 pause() { [ "$1" = local ] || sleep 2; }
 
 small() {
-  local SYSTEMS=${SYSTEMS/writeback/}
   local command="smallfiles -files $FILES -threads $2 -dirs $3"
-  row "write $FILES files of 1 KB, $1" warm "$command small.$2.$3"
-  row "read them after a remount, $1" remount "$command -read small.$2.$3"
+  row "fsync $FILES files, $1" warm "$command small.$2.$3"
+  check "$command -read small.$2.$3"
 }
 part_one() { small "1 thread" 1 1; }
-part_many() { small "32 threads, a directory each" 32 32; }
+part_eight() { small "8 threads" 8 8; }
 part_crowd() { small "32 threads, one directory" 32 1; }
 
 part_untar() {
   row "untar $(tar -tf "$top/tree.tar" | wc -l) entries" warm "tar -xf $top/tree.tar"
   check "tar --compare -f $top/tree.tar"
+}
+
+part_remove() {
+  need tree
+  row "rm -r" warm "rm -r tree"
+  check "test ! -e tree"
 }
 
 clone="git clone -q file://$top/tree clone"
@@ -264,7 +337,7 @@ need_clone() { everywhere "[ -d clone ] || $clone"; }
 
 part_clone() {
   row "git clone, $(git -C "$top/tree" ls-files | wc -l) files" warm "$clone"
-  check "diff -r --no-dereference --exclude=.git $top/tree clone"
+  check "diff -r --no-dereference --exclude=.git $top/tree clone && git -C clone fsck --no-progress"
 }
 
 # Git reads again any file that is as new as its index, until a later status has
@@ -279,14 +352,49 @@ part_status() {
   cold_and_warm "git status" "$status"
 }
 
-# Only Forkguard's default mode is measured from afar, beside its own row above.
-part_far() {
-  [[ $SYSTEMS == *default* ]] || return 0
-  local nodes SYSTEMS=default
+# Only Forkguard's default mode is measured from afar. Two other users are at work near the nodes, and vouch.
+prepare_far() {
+  [ ! -d far-cache ] || return 0
+  local user
+  for user in near1 near2; do forkguard --home "cluster/users/$user" watch / >/dev/null 2>>"$user.log" & done
+  row "compiling net/http, with no mount" warm "cd $work && GOCACHE=$work/far-cache $go_build net/http"
+  smallfiles -files 60 sixty
   settle_clone
-  nodes=$(forkguard --home cluster/users/default node list | sed -n 's/.*@//p' | paste -sd,)
-  distance="far -delay 20ms -to $nodes" cold_and_warm "20 ms away: git status" "$status"
+  everywhere "cp -r $work/far-cache $work/sixty . && echo .rival >>clone/.git/info/exclude"
+}
+
+far_rows() {
+  local nodes distance limit="timeout $FAR_LIMIT" copy=copy.$RANDOM
+  nodes=$(forkguard --home cluster/users/default node list | sed -n 's/.*@//p' | cut -d' ' -f1 | paste -sd,)
+  distance="far -delay ${FAR_MS}ms -to $nodes"
+  row "$1: ls -l of 60 files" remount "listed=\$($limit ls -l sixty/0) && test \$(grep -c ' 1024 ' <<<\$listed) = 60"
+  row "$1: git status, cold" remount "${status/git/$limit git}"
+  row "$1: cached Go build" remount "cache=\$PWD/far-cache && cd $work && export GOCACHE=\$cache && ${no_build/go build/$limit go build}"
+  unit="60 * $FAR_MS / 1000" row "$1: cp, round trips a file" remount "$limit cp -r $work/sixty $copy"
+  distance=
   remount default
+  [ "$(tail -1 "$top/results" | awk -F'\t' '{ print ($3 >= 1e6) }')" = 1 ] || everywhere "diff -r $work/sixty $copy"
+}
+
+part_far() {
+  local SYSTEMS=default
+  prepare_far
+  far_rows "$FAR_MS ms"
+}
+
+# Another machine saves a file in each of those trees, ten times a second.
+part_rival() {
+  local SYSTEMS=default writer dir
+  prepare_far
+  remount rival
+  while [ ! -e rival.stop ]; do
+    for dir in sixty/0 clone/src far-cache; do date +%N >"mnt/rival/default/$dir/.rival"; done
+    sleep 0.1
+  done &
+  writer=$!
+  far_rows "with a writer"
+  touch rival.stop
+  wait $writer
 }
 
 part_checkout() {
@@ -297,14 +405,17 @@ part_checkout() {
   check "$status && test \$(grep -rlx '// edited' clone/src | wc -l) = $changed"
 }
 
-build='GOROOT=$PWD/tree GOCACHE=$PWD/cache GOTOOLCHAIN=local CGO_ENABLED=0 go build'
+go_build='GOTOOLCHAIN=local CGO_ENABLED=0 go build'
+build="GOROOT=\$PWD/tree GOCACHE=\$PWD/cache $go_build"
+# With -v, go names each package that it compiles.
+no_build="compiled=\$($go_build -v net/http 2>&1) && test -z \"\$compiled\""
 
+# The sources are on the mount. The cache is on the local disk, and -trimpath lets all systems share it.
 part_go() {
-  local SYSTEMS=${SYSTEMS/writeback/}
+  local setting="export GOROOT=\$PWD/tree GOCACHE=$top/go-cache GOFLAGS=-trimpath" each
   need tree
-  everywhere "$build net/http"
-  # With -v, go names each package that it compiles.
-  cold_and_warm "go build with nothing to do" "compiled=\$($build -v net/http 2>&1) && test -z \"\$compiled\""
+  for each in $SYSTEMS; do SYSTEMS=$each everywhere "$setting && $go_build net/http"; done
+  cold_and_warm "no-op build" "$setting && $no_build"
 }
 
 part_compile() {
@@ -334,6 +445,27 @@ part_python() {
     "cd python && $python -Bc 'import os, pip._internal.commands.install as m; assert m.__file__.startswith(os.getcwd())'"
 }
 
+part_venv() {
+  row "python -m venv" warm "python3 -m venv venv"
+  check "venv/bin/python -m pip --version >/dev/null"
+}
+
+part_cargo() {
+  need crates
+  row "cargo build, 20 programs" warm "cd crates && cargo build -q --offline -j8"
+  check "test \$(crates/target/debug/p20) = {20}"
+}
+
+part_rsync() {
+  row "rsync -a" warm "rsync -a $top/tree/ synced"
+  check "diff -r --no-dereference $top/tree synced"
+}
+
+part_link() {
+  row "link 200 MB" warm "out=\$PWD/program && cd $top && gcc -o \$out objects/*.o"
+  check "cmp program $top/objects/program"
+}
+
 part_memory() { :; } # It has a cluster of its own, and follows the table.
 
 part_large() {
@@ -341,7 +473,7 @@ part_large() {
     # New bytes each time, or Forkguard would find that it has them already.
     head -c "${LARGE_MB}M" /dev/urandom >large
     SYSTEMS=$system row "write $LARGE_MB MB" warm "dd if=$work/large of=large bs=1M conv=fsync status=none"
-    SYSTEMS=$system row "read it after a remount" remount "dd if=large bs=1M status=none"
+    SYSTEMS=$system row "read it, cold" remount "dd if=large bs=1M status=none"
     cmp large "mnt/$system/$system/large"
     rm large "mnt/$system/$system/large"
   done
