@@ -11,7 +11,7 @@ import (
 )
 
 // Service is the block service.
-const Service wire.Service = "forkguard-blocks/3"
+const Service wire.Service = "forkguard-blocks/4"
 
 // The calls. Only nodes make StoreLocal, HaveLocal, HaveRemote, Rescue, Sizes, Ping, Uploads, Freed, Refill and Store.
 const (
@@ -24,7 +24,7 @@ const (
 	KindFetchCaughtUp                      // like Fetch, but the node first catches up with the log, or refuses
 	KindUploads                            // Names -> Uploads: how far are they on their way to the object store?
 	KindFreed                              // Names -> Presence: which did this node find to be garbage, after their last use?
-	KindBackpressure                       // nothing -> Idle
+	KindBackpressure                       // nothing -> Pressure
 	KindRefill                             // Refill -> Refilled
 	KindCheck                              // like Missing, but a block that has only one copy is read first
 	KindStore                              // nothing -> format.Hash: which bucket and prefix does this node use?
@@ -172,10 +172,17 @@ type Refilled bool
 
 func (r *Refilled) Code(c *codec.Coder) { c.Bool((*bool)(r)) }
 
-// Idle says that the cluster has nothing to do but move blocks.
-type Idle bool
+// Pressure says how small operations fare at a node, and so how fast a large transfer may go.
+type Pressure uint8
 
-func (i *Idle) Code(c *codec.Coder) { c.Bool((*bool)(i)) }
+const (
+	Strained   Pressure = iota // they wait longer than usual, or the node cannot tell
+	Idle                       // there are none in the whole cluster
+	Calm                       // they wait about as long as usual
+	Overloaded                 // they wait several times as long
+)
+
+func (p *Pressure) Code(c *codec.Coder) { codec.Uint(c, p) }
 
 // CheckSize rejects a block that is empty or too large.
 func CheckSize(block []byte) error {

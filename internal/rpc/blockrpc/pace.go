@@ -10,16 +10,17 @@ import (
 )
 
 const (
-	// sharedRate is the bytes a second that a client moves, each way, while the
-	// cluster has other work. Flat out, it would fill the queues of the nodes'
-	// disks and cores, and every small operation would wait in them.
-	sharedRate = 350e6
+	// Flat out, a transfer would fill the queues of the nodes' disks and cores, and every small operation would wait
+	// in them. So it starts at sharedRate bytes a second, and speeds up for as long as those stay calm. It falls
+	// back to that rate while they are strained, and as far as leastRate while they are overloaded.
+	sharedRate, leastRate = 350e6, 50e6
+	speedUp, slowDown     = 1.15, 0.7
 	// burst is how far ahead of that rate it may be.
 	burst = 12 * time.Millisecond
 	// A block under this size is a whole file, or the end of one. It goes ahead of the
 	// blocks that a stream has asked for in advance.
 	shortBlock, headStart = 768 << 10, 200 * time.Millisecond
-	// How often it asks whether the cluster is idle, and how long it believes a yes.
+	// How often it asks a node, and how long it believes the answer.
 	askEvery, believeFor = 100 * time.Millisecond, time.Second
 )
 
@@ -29,7 +30,8 @@ type Pacer struct {
 	client *Client
 
 	mu     sync.Mutex
-	paidTo time.Time // when all that was let through would be done, at sharedRate
+	rate   float64
+	paidTo time.Time // when all that was let through would be done, at that rate
 	asked  time.Time
 	idleAt time.Time     // of the last answer, if it was a yes
 	idle   chan struct{} // closed by the next yes
@@ -61,14 +63,17 @@ func (p *Pacer) reserve(size int) (delay time.Duration, idle <-chan struct{}) {
 	defer p.mu.Unlock()
 	now := time.Now()
 	ahead := max(p.paidTo.Sub(now), 0)
-	if ahead > burst && now.Sub(p.asked) > askEvery {
+	if p.rate == 0 || ahead == 0 && now.Sub(p.asked) > believeFor {
+		p.rate = sharedRate
+	}
+	if (ahead > burst || p.rate != sharedRate) && now.Sub(p.asked) > askEvery {
 		p.asked = now
 		go p.ask()
 	}
 	if ahead > burst && now.Sub(p.idleAt) < believeFor {
 		return 0, nil
 	}
-	p.paidTo = now.Add(ahead + time.Duration(float64(size)/sharedRate*1e9))
+	p.paidTo = now.Add(ahead + time.Duration(float64(size)/p.rate*1e9))
 	return ahead - burst, p.idle
 }
 
@@ -78,13 +83,32 @@ func (p *Pacer) ask() {
 	if len(nodes) == 0 {
 		return
 	}
-	var idle Idle
-	err := p.client.pool.Call(context.Background(), nodes[0], KindBackpressure, 0, nil, &idle)
+	var pressure Pressure
+	if p.client.pool.Call(context.Background(), nodes[0], KindBackpressure, 0, nil, &pressure) != nil {
+		p.heed(Strained, time.Now())
+		return
+	}
+	p.heed(pressure, time.Now())
+}
+
+func (p *Pacer) heed(pressure Pressure, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.idleAt = (time.Time{}); idle && err == nil {
+	p.idleAt = time.Time{}
+	switch pressure {
+	case Idle:
 		close(p.idle)
-		p.idleAt, p.idle = time.Now(), make(chan struct{})
-		p.paidTo = p.idleAt
+		p.idle = make(chan struct{})
+		p.idleAt = now
+		p.paidTo = now
+		p.rate = sharedRate
+	case Calm:
+		if p.paidTo.After(now) { // a rate that holds nothing back has not been tried
+			p.rate *= speedUp
+		}
+	case Overloaded:
+		p.rate = max(p.rate*slowDown, leastRate)
+	default:
+		p.rate = min(max(p.rate*slowDown, sharedRate), p.rate*speedUp)
 	}
 }

@@ -11,7 +11,12 @@ import (
 )
 
 func says(idle *atomic.Bool) wire.Handler {
-	return func(wire.Kind, []byte) (codec.Value, error) { return new(Idle(idle.Load())), nil }
+	return func(wire.Kind, []byte) (codec.Value, error) {
+		if idle.Load() {
+			return new(Idle), nil
+		}
+		return new(Strained), nil
+	}
 }
 
 // took is how long the pacer holds up what would take so long at its rate.
@@ -55,5 +60,31 @@ func TestSmallBlocksNeverWait(t *testing.T) {
 	defer cancel()
 	if p.Wait(ctx, largeRequest); ctx.Err() != nil {
 		t.Fatal("it waited")
+	}
+}
+
+func TestTheRateFollowsHowSmallOperationsFare(t *testing.T) {
+	now := time.Now()
+	p := &Pacer{rate: sharedRate}
+	after := func(pressure Pressure) float64 {
+		for range 30 {
+			p.heed(pressure, now)
+		}
+		return p.rate
+	}
+	if rate := after(Calm); rate != sharedRate {
+		t.Errorf("a rate that was not used rose to %g", rate)
+	}
+	p.paidTo = now.Add(time.Second)
+	if rate := after(Calm); rate < 10e9 {
+		t.Errorf("on a calm cluster it stopped at %g", rate)
+	}
+	for _, step := range []struct {
+		pressure Pressure
+		want     float64
+	}{{Strained, sharedRate}, {Overloaded, leastRate}, {Strained, sharedRate}} {
+		if rate := after(step.pressure); rate != step.want {
+			t.Errorf("under pressure %d it is %g, not %g", step.pressure, rate, step.want)
+		}
 	}
 }

@@ -55,7 +55,7 @@ func (p *Pool) lagging(n *format.Node) bool {
 
 // probe reports whether a node answers the cheapest of calls.
 func (p *Pool) probe(n *format.Node) bool {
-	return p.Call(context.Background(), n, KindBackpressure, 0, nil, new(Idle)) == nil
+	return p.Call(context.Background(), n, KindBackpressure, 0, nil, new(Pressure)) == nil
 }
 
 // probeAfter is the least time that a long call gets before its node is probed, and the least that the probe gets.

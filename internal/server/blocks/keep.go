@@ -118,7 +118,7 @@ func (s *Store) Keep(entry uint64, blocks [][]byte) {
 		h := format.BlockHash(data)
 		s.cacheInMemory(h, data)
 		block := pack.Block{Hash: h, Data: data, Used: now}
-		if v.active == 0 || !leavesAll && s.belongs(v.ranked(h)) {
+		if v.active == 0 || !leavesAll && slices.ContainsFunc(s.keepers(v.ranked(h)), s.isSelf) {
 			mine = append(mine, block)
 		} else {
 			s.unconfirmed.add(entry, block)
@@ -140,22 +140,6 @@ func (s *Store) writeKept(entry uint64, mine []pack.Block) {
 	}
 	if s.remote != nil && len(mine) > 0 {
 		s.wantRepair()
-	}
-}
-
-// belongs reports whether this node is an owner, or stands in for one that is down or full.
-func (s *Store) belongs(ranked []*format.Node) bool {
-	isUnable := func(n *format.Node) bool { return s.pool.Down(n) || s.saidFull(n) }
-	for {
-		owners := blockrpc.Owners(ranked)
-		if slices.ContainsFunc(owners, s.isSelf) {
-			return true
-		}
-		unable := slices.IndexFunc(owners, isUnable)
-		if unable < 0 {
-			return false
-		}
-		ranked = without(ranked, owners[unable])
 	}
 }
 

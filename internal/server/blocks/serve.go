@@ -139,7 +139,10 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 	case blockrpc.KindStore:
 		return new(s.storeName()), nil
 	case blockrpc.KindBackpressure:
-		return new(blockrpc.Idle(s.Idle != nil && s.Idle())), nil
+		if s.Pressure == nil {
+			return new(blockrpc.Strained), nil
+		}
+		return new(s.Pressure()), nil
 	case blockrpc.KindFetch, blockrpc.KindFetchCaughtUp:
 		var h format.Hash
 		if err := codec.Decode(request, &h); err != nil {

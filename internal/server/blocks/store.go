@@ -55,9 +55,8 @@ type Config struct {
 	// CatchUp, unless nil, returns once Keep has had all that was committed
 	// before the call, or fails.
 	CatchUp func() error
-	// Idle, unless nil, reports whether the cluster has no operations that a large
-	// transfer could hold up.
-	Idle func() bool
+	// Pressure, unless nil, says how the operations fare that a large transfer could hold up.
+	Pressure func() blockrpc.Pressure
 	// IndexMemory is how many bytes the index of the blocks may take, or 0 for any number.
 	// At that limit the node counts as full.
 	IndexMemory int

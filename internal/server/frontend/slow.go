@@ -92,11 +92,13 @@ func (f *Frontend) checkHealth(status LogStatus, now time.Time) {
 	if len(f.inflight) > 0 {
 		h.itemTook = max(h.itemTook, now.Sub(f.inflight[0].sent))
 	}
+	f.pressure.longest = max(f.pressure.longest, h.itemTook, elapsed-tickEvery)
 	if h.itemTook > 0 {
 		h.items.add(h.itemTook, elapsed)
 		h.itemTook = 0
 	}
 	if now.Sub(h.windowBegan) >= latencyWindow {
+		f.pressure.endWindow()
 		f.endLatencyWindow(now)
 	}
 	if now.Before(h.slowUntil) {
@@ -119,7 +121,8 @@ func (f *Frontend) endLatencyWindow(now time.Time) {
 			items = append(items, p.ItemMicros)
 		}
 	}
-	if !isFarWorse(own.StallMicros, stalls) && !isFarWorse(own.ItemMicros, items) {
+	isWorse := isFarWorse(own.StallMicros, stalls) || isFarWorse(own.ItemMicros, items)
+	if !isWorse || f.start.isSettling(now) {
 		h.strikes = max(h.strikes-1, 0)
 		return
 	}

@@ -36,7 +36,9 @@ var (
 	benchDir = flag.String("keep", "", "a folder that keeps the benchmark's ledger for the next run")
 )
 
-const benchDevices = 4000
+var benchDevices = flag.Int("devices", 4000, "in the benchmark's policy")
+
+const maxBenchDevices = 25_000
 
 // An estate is a ledger with a tree shaped like that of dev load.
 type estate struct {
@@ -45,8 +47,8 @@ type estate struct {
 	dirs   []format.Path
 	first  []int // each directory's first file
 	index  uint64
-	last   [benchDevices]format.Hash
-	count  [benchDevices]uint32
+	last   [maxBenchDevices]format.Hash
+	count  [maxBenchDevices]uint32
 }
 
 func tagOf(n int) format.Tag {
@@ -94,7 +96,7 @@ func write(path format.Path) format.Change {
 }
 
 func (s *estate) entry(changes ...format.Change) ledger.Entry {
-	return s.entryOf(rand.IntN(benchDevices), changes...)
+	return s.entryOf(rand.IntN(*benchDevices), changes...)
 }
 
 func (s *estate) entryOf(d int, changes ...format.Change) ledger.Entry {
@@ -206,7 +208,7 @@ func openEstate(b *testing.B) *estate {
 	s.blocks = newBlockStore()
 	o.Blocks = s.blocks.get
 	s.plan()
-	genesis, start := &fx.NewTeam(make([]format.UserID, benchDevices)...).Genesis, time.Now()
+	genesis, start := &fx.NewTeam(make([]format.UserID, *benchDevices)...).Genesis, time.Now()
 	s.Ledger = fx.Must(ledger.Open(o, genesis))
 	b.Cleanup(func() { s.Close() })
 	if s.index = s.Durable(); s.index == 0 {
@@ -215,7 +217,7 @@ func openEstate(b *testing.B) *estate {
 		stop()
 	}
 	ready := time.Since(start)
-	for d := range format.DeviceID(benchDevices) {
+	for d := range format.DeviceID(*benchDevices) {
 		s.count[d], s.last[d] = s.Tip().State.Vector.At(d.Slot()), s.Tip().State.Device(new(merkle.Walk), d).Last
 	}
 	s.apply(s.epoch(1)...)

@@ -74,6 +74,22 @@ type Entry struct {
 	// voidsEarly marks an entry that an earlier version wrote. That version made an update
 	// void if it came too early, and clients may have seen the epoch that says so.
 	voidsEarly bool
+
+	hash format.Hash // of the structure, or zeros
+}
+
+// Prehash does a part of Apply's work beforehand. The structures must not change after it.
+func (it *Item) Prehash() {
+	for i := range it.Entries {
+		it.Entries[i].hash = it.Entries[i].Structure.Hash()
+	}
+}
+
+func (e *Entry) structureHash() format.Hash {
+	if e.hash == (format.Hash{}) {
+		return e.Structure.Hash()
+	}
+	return e.hash
 }
 
 func (e *Entry) Code(c *codec.Coder) {

@@ -20,12 +20,14 @@ func TestEveryNodeKnowsWhetherTheClusterIsIdle(t *testing.T) {
 	_, nodes := fx.Must(mover.Settings()).Pinned()
 	pool := blockrpc.NewPool(wire.NewEndpoint(fx.Must(mover.Key(nil)), nil))
 	defer pool.Close()
-	await := func(want blockrpc.Idle, meanwhile func()) {
+	await := func(want bool, meanwhile func()) {
 		for i := range nodes {
 			for got := !want; got != want; {
-				if meanwhile(); pool.Call(ctx, &nodes[i], blockrpc.KindBackpressure, 0, nil, &got) != nil && ctx.Err() != nil {
+				var pressure blockrpc.Pressure
+				if meanwhile(); pool.Call(ctx, &nodes[i], blockrpc.KindBackpressure, 0, nil, &pressure) != nil && ctx.Err() != nil {
 					t.Fatalf("node %d never said %v", i, want)
 				}
+				got = pressure == blockrpc.Idle
 			}
 		}
 	}

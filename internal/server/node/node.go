@@ -20,6 +20,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/blocks"
@@ -137,7 +138,7 @@ func Start(c Config) (_ *Node, err error) {
 		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
 		Voters:         n.voters,
 		CatchUp:        func() error { return n.Frontend().Freshen() },
-		Idle:           func() bool { r := n.replica.Load(); return r != nil && r.Status().Ready && n.Frontend().Idle() },
+		Pressure:       n.pressure,
 	})
 	if err != nil {
 		return nil, err
@@ -438,4 +439,11 @@ func (n *Node) Close() error {
 	n.shelf.close()
 	n.mesh.Close()
 	return errors.Join(err, n.blocks.Close())
+}
+
+func (n *Node) pressure() blockrpc.Pressure {
+	if r := n.replica.Load(); r == nil || !r.Status().Ready {
+		return blockrpc.Strained
+	}
+	return n.Frontend().Pressure()
 }

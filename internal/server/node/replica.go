@@ -19,7 +19,6 @@ import (
 	"forkguard.dev/forkguard/internal/server/gc"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/raftlog"
-	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 const (
@@ -65,6 +64,8 @@ type ledgerServices struct {
 	close     func() error
 	// reading is held, shared, by those who look at the ledger and whom close does not otherwise wait for.
 	reading *sync.RWMutex
+	// announcing is held while the frontend is told of an entry.
+	announcing *sync.Mutex
 }
 
 func (n *Node) openReplica() (*replica, error) {
@@ -86,6 +87,7 @@ func (n *Node) openReplica() (*replica, error) {
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
 		LastVoters: n.membership.lastVoters(), SaveVoters: n.membership.saveVoters,
+		Unpack: n.keepBlocks, SyncParcels: n.blocks.Sync,
 	})
 	r.log.Store(log)
 	r.membersMu.Unlock()
@@ -135,6 +137,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 		Broadcast:  func(news frontend.PeerMsg) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
 		Condition:  func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
 		Disk:       n.disk,
+		WithBlocks: n.withBlocks,
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var collecting sync.WaitGroup
@@ -155,9 +158,10 @@ func (r *replica) serve(l *ledger.Ledger) {
 	collecting.Go(func() { cooler.Run(ctx) })
 	collecting.Go(func() { counting.Run(ctx, collector) })
 	collecting.Go(func() { r.backfill(ctx, l) })
-	s := &ledgerServices{ledger: l, frontend: f, collector: collector, running: ctx, reading: new(sync.RWMutex)}
+	s := &ledgerServices{ledger: l, frontend: f, collector: collector, running: ctx, reading: new(sync.RWMutex), announcing: new(sync.Mutex)}
 	s.stop = sync.OnceFunc(func() {
 		stop()
+		s.announce(false, func() {})
 		f.Close()
 		collecting.Wait()
 		s.reading.Lock()
@@ -203,46 +207,6 @@ func (r *replica) Status() frontend.LogStatus {
 		status.LeaderTerm = s.Term
 	}
 	return status
-}
-
-// Apply, Durable, Snapshot and Restore are the log's view of the ledger.
-func (r *replica) Apply(index uint64, encoded [][]byte) {
-	defer r.node.meters.Apply.Since(time.Now())
-	b := r.current.Load()
-	items := make([]ledger.Item, 0, len(encoded))
-	var carried [][]byte
-	for _, data := range encoded {
-		if len(data) == len(marker{}) {
-			defer func() { r.markers.end(marker(data), b.ledger.Err()) }()
-			continue
-		}
-		var item ledger.Item
-		if codec.Decode(data, &item) != nil {
-			continue // as every node does
-		}
-		items = append(items, item)
-		for i := range item.Entries {
-			carried = append(carried, item.Entries[i].Blocks...)
-		}
-	}
-	if len(items) == 0 {
-		b.ledger.Skip(index)
-		return
-	}
-	if len(carried) > 0 {
-		r.node.blocks.Keep(index, carried)
-	}
-	policy := b.ledger.Tip().Header.Policy
-	b.frontend.Applied(b.ledger.Apply(index, items))
-	if log := r.log.Load(); log != nil {
-		log.SlowPace(b.frontend.Pace())
-	}
-	if b.ledger.Tip().Header.Policy != policy {
-		r.membersChanged()
-	}
-	if b.ledger.Backlog() > heap.Buffer(maxBacklog, maxBacklog/8) || r.node.blocks.Backlogged() {
-		r.awaitCheckpoint(b.ledger)
-	}
 }
 
 // awaitCheckpoint holds up applying for as long as the disk is full, or fails.

@@ -44,7 +44,7 @@ func (s *survivor) Freeze() error {
 		return errors.New("another rebuild is under way")
 	}
 	s.frozen = r
-	return nil
+	return r.log.Load().SalvageParcels()
 }
 
 func (s *survivor) Report() (rebuild.Report, error) {

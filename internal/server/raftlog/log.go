@@ -88,6 +88,11 @@ type Config struct {
 	SetTerm func(term uint64)
 	Term    func() uint64
 
+	// Unpack is called before the Apply of an entry that has parcels, and the Machine's Durable must not pass that entry
+	// before they are durable. It is also called for entries that are skipped, and SyncParcels then makes all durable.
+	Unpack      func(Delivery)
+	SyncParcels func() error
+
 	relayFrom int  // tests lower it
 	host      host // the simulation replaces it
 }
@@ -119,6 +124,8 @@ var Services = []wire.Service{serviceControl, serviceBulk, serviceFeed, serviceR
 
 // A Log is one node's replica.
 type Log struct {
+	hasUnpacked atomic.Bool // any parcel
+
 	slowerPace atomic.Int64 // see SlowPace
 
 	cfg     Config

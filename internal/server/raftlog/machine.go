@@ -118,7 +118,7 @@ func (l *Log) applyLoop() {
 
 func (l *Log) apply(list []*pb.Entry) {
 	for _, e := range list {
-		if it := itemsOf(e); len(it) > 0 {
+		if it := l.unpack(e); len(it) > 0 {
 			if l.cfg.SetTerm != nil {
 				l.cfg.SetTerm(e.GetTerm())
 			}

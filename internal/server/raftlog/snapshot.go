@@ -56,11 +56,17 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	if _, err := in.Peek(1); err != nil && err != io.EOF {
 		return err
 	}
+	if err := l.SalvageParcels(); err != nil {
+		return err
+	}
 	l.mu.Lock()
 	m := &l.machine
 	m.broken, m.durable = true, 0
 	l.unlock()
-	return l.cfg.Machine.Restore(in)
+	if err := l.cfg.Machine.Restore(in); err != nil {
+		return err
+	}
+	return l.SalvageParcels() // a voter may have taken more entries meanwhile
 }
 
 // Base returns the index of the oldest state from which this log can go on.
