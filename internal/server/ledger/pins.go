@@ -93,11 +93,15 @@ func (o *pinOwners) advance(before *Epoch, epoch *state.EpochBuilder, ticketed [
 	adds = o.counts[before.Size()] > 0 || ownersAreLost
 
 	o.size = before.Size() + 1
+	owners := 0
 	for _, device := range ticketed {
 		if sizes := o.byDevice[device]; !device.IsJob() && (len(sizes) == 0 || sizes[len(sizes)-1] < o.size) {
 			o.byDevice[device] = append(sizes, o.size)
-			o.counts[o.size]++
+			owners++
 		}
+	}
+	if owners > 0 {
+		o.counts[o.size] += owners
 	}
 	return adds, drops
 }
@@ -132,6 +136,27 @@ func (b *epochBuilder) release(r *format.Release) {
 	if r.View.Size > b.apply.Tally.Seen.At(r.Device) && b.apply.Release(r) == nil {
 		b.cost += releaseCost
 	}
+}
+
+// An epoch of this many structures takes long enough over its tree for another goroutine to see to the rest.
+const parallelEndFrom = 32
+
+// prepareEnding begins that part of an epoch's end which does not touch the tree, and returns what waits for it.
+func (b *epochBuilder) prepareEnding(items []Item, horizon uint64) func() state.Ending {
+	prepare := sync.OnceValue(func() (ending state.Ending) {
+		ending.Base = b.takeTickets(items, horizon)
+		ending.Tickets = b.Tickets.Root()
+		if b.pinning {
+			ending.Adds, ending.Drops = b.ledger.owners.advance(b.before, b.apply, b.Pinned)
+			b.apply.Vector.Hash() // the pages keep their hashes
+			b.apply.Tally.Seen.Hash()
+		}
+		return ending
+	})
+	if len(b.Counted) >= parallelEndFrom {
+		go prepare()
+	}
+	return prepare
 }
 
 // takeTickets notes what the items say of their tickets, and returns the epoch's base.
