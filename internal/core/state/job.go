@@ -1,7 +1,7 @@
 package state
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -120,17 +120,26 @@ func (p *Policy) Signed(s *format.Structure) bool {
 // Countersigned returns the largest size of the history that as many users as must vouch have signed a view of.
 // One of them is honest, and her seen size stays below the fork on any other branch.
 func (p *Policy) Countersigned(seen format.Seen) uint64 {
-	byUser := map[format.UserID]uint64{}
+	type sighting struct {
+		user format.UserID
+		size uint64
+	}
+	best := make([]sighting, p.timekeepers()) // of distinct users, largest first
 	for device, size := range seen.All() {
-		if user, counts := p.timekeeper(device); counts {
-			byUser[user] = max(byUser[user], size)
+		if size <= best[len(best)-1].size {
+			continue
+		}
+		user, counts := p.timekeeper(device)
+		i := slices.IndexFunc(best, func(s sighting) bool { return s.user == user })
+		if i < 0 {
+			i = len(best) - 1
+		}
+		if counts && size > best[i].size {
+			best[i] = sighting{user, size}
+			slices.SortFunc(best, func(a, b sighting) int { return cmp.Compare(b.size, a.size) })
 		}
 	}
-	sizes := slices.Sorted(maps.Values(byUser))
-	if len(sizes) < p.timekeepers() {
-		return 0
-	}
-	return sizes[len(sizes)-p.timekeepers()]
+	return best[len(best)-1].size
 }
 
 // ListenersCountersign reports whether the named listeners alone are enough to countersign.
