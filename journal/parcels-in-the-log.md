@@ -28,4 +28,5 @@ A node that is fed an entry which was thinned for another asks all nodes for a r
 ## The price
 
 A reader's node must now fetch a new block from an owner. And if a quorum of the voters is destroyed within a checkpoint of a save, its block is on its owners alone, where it was in every node's memory.
-So parcels are used from 16 nodes on, as relays are. They have not been timed on separate machines, and the log's simulator does not propose any.
+So parcels are used from 16 nodes on, as relays are. With 20 nodes on one machine, the trace `faults` at 3% of the peak failed and lost nothing in 74,644 operations.
+Parcels have not been timed on separate machines, and the log's simulator does not propose any.
