@@ -5,7 +5,7 @@
 #
 # For each size it fills a ledger, and then twice starts it cold, plays the peak, and kills it. The tree gets
 # what 8 GiB leave it with 100 million files, in proportion, or MEMORY bytes. DURATION is the length of
-# a run in seconds (45), and SCALE the multiple of the peak (1).
+# a run in seconds (45), and SCALE the multiple of the peak's updates (1).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 dir=$(mktemp -d)

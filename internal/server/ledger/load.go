@@ -74,7 +74,7 @@ func (l *Ledger) loadTreeIn(files triestore.Paging, h *format.Header) (*triestor
 		return nil, errImage
 	}
 	// Some goroutines only wait for their children, and others for the disk.
-	ld := &loader{ledger: l, since: note.size, size: h.Number + 1, busy: make(chan struct{}, max(2*runtime.GOMAXPROCS(0), 16))}
+	ld := &loader{ledger: l, since: note.size, size: h.Number + 1, busy: make(chan struct{}, max(2*runtime.GOMAXPROCS(0), 32))}
 	var roots [2]*merkle.Node
 	if roots[filesRoot], err = ld.dir(rootDir, h.Files, old[filesRoot]); err != nil {
 		return nil, err

@@ -115,19 +115,22 @@ func (l *Ledger) flushTree(size uint64) {
 
 var errClosing = errors.New("the ledger is closing")
 
-// pace leaves the disk to others half of the time.
-func (f *flusher) pace() func() error {
+// pace leaves the disk to others half of the time, and never lets the log's syncs queue
+// behind much. A flush that has fallen behind does neither.
+func (f *flusher) pace() triestore.Pace {
 	const longestRest = 20 * time.Millisecond
 	resumed := time.Now()
-	return func() error {
+	return func(sync func() error) error {
 		if f.stopping.Load() {
 			return errClosing
 		}
-		if !f.hurry.Load() {
-			time.Sleep(min(time.Since(resumed), longestRest))
+		if f.hurry.Load() {
+			return nil
 		}
+		err := sync()
+		time.Sleep(min(time.Since(resumed), longestRest))
 		resumed = time.Now()
-		return nil
+		return err
 	}
 }
 

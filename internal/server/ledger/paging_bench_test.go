@@ -19,13 +19,14 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
-var peakScale = flag.Float64("scale", 1, "the multiple of the peak that BenchmarkPaging plays")
+var peakScale = flag.Int("scale", 1, "the multiple of the peak's updates that BenchmarkPaging plays")
 
 // BenchmarkPaging plays the peak to a ledger in real time: all of its updates, and a fifth of its reads,
-// beside a scan of cold directories. The kernel keeps no page for longer than a tenth of a
+// beside a scan of cold directories. The kernel keeps no page for longer than a
 // second. It ends with SIGKILL, so that the next run starts as after a crash. See bench/paging.sh.
 func BenchmarkPaging(b *testing.B) {
 	if *benchDir == "" {
@@ -40,30 +41,34 @@ func BenchmarkPaging(b *testing.B) {
 	s := openEstate(b)
 	s.AwaitFlush()
 	s.Settle()
-	s.checkpoints()
 	var (
-		made                 []format.Path
-		epochs, reads, scans []time.Duration
-		running              sync.WaitGroup
-		mu                   sync.Mutex
-		pagesRead            = s.PageStats().Reads
+		made                              []format.Path
+		epochs, reads, scans, checkpoints []time.Duration
+		running                           sync.WaitGroup
+		mu                                sync.Mutex
+		pagesRead                         = s.PageStats().Reads
 	)
 	ctx, stop := context.WithTimeout(b.Context(), time.Duration(*peakSeconds)*time.Second)
 	defer stop()
-	running.Go(func() { repeat(ctx, 10, func() { uncache("*.pages") }) })
+	running.Go(func() { repeat(ctx, 1, func() { uncache("*.pages") }) })
 	running.Go(func() {
-		repeat(ctx, 450**peakScale, func() {
-			entries, start := s.peakEpoch(&made), time.Now()
+		repeat(ctx, 450, func() {
+			var entries []ledger.Entry
+			for range *peakScale {
+				entries = append(entries, s.peakEpoch(&made)...)
+			}
+			start := time.Now()
 			s.apply(entries...)
 			epochs = append(epochs, time.Since(start))
 		})
 	})
 	running.Go(func() { scans = repeat(ctx, 100, s.listSomeDir) })
+	running.Go(func() { checkpoints = repeat(ctx, 0.5, func() { s.Checkpoint(nothing) }) })
 	const readers = 8
 	for range readers {
 		running.Go(func() {
 			var buf []byte
-			times := repeat(ctx, 12_000**peakScale/readers, func() { buf = s.prove(buf, s.some()) })
+			times := repeat(ctx, 12_000/readers, func() { buf = s.prove(buf, s.some()) })
 			mu.Lock()
 			defer mu.Unlock()
 			reads = append(reads, times...)
@@ -72,6 +77,7 @@ func BenchmarkPaging(b *testing.B) {
 	running.Wait()
 	if stats := s.PageStats(); len(epochs) > 0 {
 		fmt.Printf("epochs: %s\nreads: %s\nscans: %s\n", percentiles(epochs), percentiles(reads), percentiles(scans))
+		fmt.Printf("the longest checkpoint: %v\n", slices.Max(checkpoints).Round(time.Millisecond))
 		fmt.Printf("%d MB of pages, %d read a second; %s\n", stats.Bytes/1e6, int(stats.Reads-pagesRead) / *peakSeconds, memory())
 	}
 	unix.Kill(os.Getpid(), unix.SIGKILL)

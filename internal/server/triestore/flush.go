@@ -34,7 +34,7 @@ type retiredBlocks struct {
 
 // WantsFlush reports whether the newest version holds more outside of pages than it should. Only the writer may call it.
 func (f *Store) WantsFlush() bool {
-	return f.pages != nil && (f.spill != nil || f.used-f.superseded > f.pages.arenaLimit())
+	return f.pages != nil && (f.spill != nil || f.used-f.superseded > f.arenaLimit())
 }
 
 // Freeze begins a flush of the newest version. It returns nil while the last one has not
@@ -68,12 +68,14 @@ func (f *Store) endFlush() {
 	f.forwarding = nil
 }
 
-// syncBytes are written between two syncs, so that the log's own syncs never queue behind more.
-const syncBytes = 1 << 20
+// A Pace is called after every paceBytes of a flush. It may sync those and wait, or stop the flush with an error.
+type Pace func(sync func() error) error
+
+const paceBytes = 1 << 20
 
 // Write takes the steps that need the disk. Any one goroutine may call it, and again if it fails.
-// Open will return the note. pace is called after each sync, and may wait, or stop it with an error.
-func (fl *Flush) Write(note []byte, pace func() error) error {
+// Open will return the note.
+func (fl *Flush) Write(note []byte, pace Pace) error {
 	f := fl.store
 	if err := f.pages.open(); err != nil {
 		return err
@@ -83,18 +85,19 @@ func (fl *Flush) Write(note []byte, pace func() error) error {
 	for _, r := range f.retired {
 		w.taken = union(w.taken, r.blocks)
 	}
-	unsynced := 0
+	unpacedBytes := 0
 	w.made = func(id pageID, page []byte) error {
-		if unsynced == 0 && !f.pages.hasDiskSpace() {
+		if unpacedBytes == 0 && !f.pages.hasDiskSpace() {
 			return syscall.ENOSPC
 		}
+		f.pages.edited.forget(id)
 		f.pages.cache.Set(id, page)
-		unsynced += blocksFor(len(page)) * blockBytes
-		if unsynced < syncBytes {
+		unpacedBytes += blocksFor(len(page)) * blockBytes
+		if unpacedBytes < paceBytes {
 			return nil
 		}
-		unsynced = 0
-		return cmp.Or(f.pages.file.SyncData(), pace())
+		unpacedBytes = 0
+		return pace(f.pages.file.SyncData)
 	}
 	changed := fl.changedPages()
 	w.ahead = readAhead{file: f.pages, pages: changed}

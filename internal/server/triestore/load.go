@@ -15,6 +15,7 @@ import (
 // them, it returns the roots and the note of that.
 func (f *Store) Open(c Paging) (roots [2]Trie, note []byte, err error) {
 	f.pages = &pageFile{Paging: c, prefetchers: make(chan struct{}, prefetchers)}
+	f.pages.edited = editedPages{pages: map[pageID]editedPage{}, room: c.Memory / editedShare}
 	m := c.readImage()
 	if m.layout != imageLayout {
 		return roots, nil, c.Remove()
@@ -113,7 +114,7 @@ func (f *Store) Insert(n *merkle.Node) *merkle.Node {
 	f.storing.Lock()
 	defer f.storing.Unlock()
 	t := Trie{n.Hash(), f.store(n)}
-	mustSpill := f.pages != nil && f.used > f.pages.arenaLimit()
+	mustSpill := f.pages != nil && f.used > f.arenaLimit()
 	if mustSpill && f.bytesBelow(t.ref, pageRoom) >= pageRoom && f.pages.hasDiskSpace() {
 		t.ref = f.spillTrie(t)
 	}

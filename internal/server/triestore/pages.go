@@ -30,15 +30,24 @@ type Paging struct {
 const (
 	// Half of the memory caches pages. The rest is for an arena, another while that is flushed, and old versions.
 	cacheShare, arenaShare = 2, 8
+	// editedShare is the part of the memory, within that half, for editedPages.
+	editedShare = 8
 	// maxArena bounds what a start has to bring up to date, and so the time that it takes.
-	maxArena = 512 << 20
+	// Scattered changes to pages take about four times as long as a tree that has none.
+	maxArena, maxArenaOverPages = 512 << 20, 128 << 20
 	// cacheOverhead is about what the cache needs to keep one page.
 	cacheOverhead = 128
 	// diskReserve is left to the log and to checkpoints, which cannot wait as a flush can.
 	diskReserve = 64 << 20
 )
 
-func (c *Paging) arenaLimit() int   { return min(c.Memory/arenaShare, maxArena) }
+func (f *Store) arenaLimit() int {
+	if f.pagedBytes.Load() > 0 {
+		return min(f.pages.Memory/arenaShare, maxArenaOverPages)
+	}
+	return min(f.pages.Memory/arenaShare, maxArena)
+}
+
 func (c *Paging) pagesPath() string { return c.Path + ".pages" }
 func (c *Paging) imagePath() string { return c.Path + ".image" }
 
@@ -60,9 +69,10 @@ func (c *Paging) Remove() error {
 // A pageFile reads pages through a cache. Readers share no lock, so none waits for another's read.
 type pageFile struct {
 	Paging
-	file  vfs.File // nil until there is a page
-	cache *otter.Cache[pageID, []byte]
-	reads atomic.Uint64
+	file   vfs.File // nil until there is a page
+	cache  *otter.Cache[pageID, []byte]
+	edited editedPages
+	reads  atomic.Uint64
 
 	prefetching sync.WaitGroup
 	prefetchers chan struct{} // a place for each
@@ -76,7 +86,7 @@ func (p *pageFile) open() (err error) {
 		return nil
 	}
 	p.cache = otter.Must(&otter.Options[pageID, []byte]{
-		MaximumWeight: uint64(max(p.Memory/cacheShare, 1)),
+		MaximumWeight: uint64(max(p.Memory/cacheShare-p.Memory/editedShare, 1)),
 		Weigher:       func(_ pageID, page []byte) uint32 { return uint32(cap(page)) + cacheOverhead },
 	})
 	file, err := p.FS.OpenReadWrite(p.pagesPath(), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
@@ -89,6 +99,9 @@ func (p *pageFile) open() (err error) {
 // get returns the page that a link with a hash leads into. It never changes.
 func (p *pageFile) get(id pageID, h *format.Hash) ([]byte, error) {
 	if page, ok := p.cache.GetIfPresent(id); ok {
+		return page, nil
+	}
+	if page := p.edited.get(id); page != nil {
 		return page, nil
 	}
 	page, err := p.read(id)

@@ -19,7 +19,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 )
 
-func unpaced() error { return nil }
+func unpaced(func() error) error { return nil }
 
 func must(t *testing.T, err error) {
 	t.Helper()
