@@ -68,7 +68,7 @@ func (s *session) handleVouch(body []byte) error {
 		return refusal(wire.BadRequest, "the vouch is not this device's, or not for this history")
 	}
 	now := time.Now()
-	f.mu.Lock()
+	f.mu.lockFirst()
 	defer f.mu.Unlock()
 	if s.unvouched == 0 {
 		return nil // nobody asked for it, and passing it on could crowd out those that count
@@ -147,7 +147,7 @@ func (f *Frontend) ReceiveVouch(w VouchMsg) {
 		return
 	}
 	now := time.Now()
-	f.mu.Lock()
+	f.mu.lockFirst()
 	defer f.mu.Unlock()
 	if f.Closed() || !isChecked && !f.mayBeTrue(&w.Vouch) {
 		return
