@@ -90,6 +90,15 @@ func (f *Frontend) appointIdleVouchers(now time.Time) {
 	}
 }
 
+// listenerPatience is how long jobs wait for named listeners that have stopped vouching.
+const listenerPatience = 5 * time.Second
+
+// expectsListeners reports whether a lack of vouchers is likely to be their lag. If
+// thousands of jobs then replayed by themselves, the listeners would lag for good.
+func (f *Frontend) expectsListeners(now time.Time) bool {
+	return now.Sub(f.jobs.vouchedAt) < listenerPatience && f.tip.State.Policy.ListenersCountersign()
+}
+
 // connectedVouchers returns a session each of a few users who may vouch, but none that has fallen silent. They differ from call to call.
 func (f *Frontend) connectedVouchers() (found []*session) {
 	policy, users := f.tip.State.Policy, map[format.UserID]bool{}
@@ -98,7 +107,7 @@ func (f *Frontend) connectedVouchers() (found []*session) {
 			break
 		}
 		s := sessions[len(sessions)-1]
-		isSilent := s.unvouched > 0 && !s.isActive()
+		isSilent := len(s.backlog.sent) > 0 && time.Since(s.backlog.sent[0].at) > maxSilence
 		if user, counts := voucherOf(policy, device); counts && !users[user] && !isSilent {
 			users[user] = true
 			found = append(found, s)

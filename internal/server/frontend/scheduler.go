@@ -214,10 +214,12 @@ func (f *Frontend) scheduleVouchers(now time.Time) {
 			s.wakeUp()
 		}
 	}
+	jobsWait := f.lacksVouchers && f.expectsListeners(now)
 	for s := range f.waiting {
 		s.reticket(now)
+		isOnItsOwn := f.lacksVouchers && !s.isActive() && (s.job == nil || !jobsWait)
 		noVouchIsDue := s.reach() >= f.due
-		if s.noVouches || noVouchIsDue || f.lacksVouchers && !s.isActive() {
+		if s.noVouches || noVouchIsDue || isOnItsOwn {
 			s.soloTo = s.neededSize()
 		}
 		if s.replyDue() {

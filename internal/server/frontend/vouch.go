@@ -272,6 +272,7 @@ func (f *Frontend) advanceVouched(now time.Time) bool {
 	}
 	if grown {
 		f.advanced = now
+		f.jobs.vouchedAt = now
 	}
 	kept := ahead[:min(len(ahead), keptVouchers)]
 	for _, v := range f.vouched.Vouches {
