@@ -87,6 +87,7 @@ func (a *answer) entry() Info {
 // query sends r with one query about path.
 func (v *View) query(ctx context.Context, path string, q format.Query, r device.ReadRequest) (a answer, err error) {
 	c := v.client
+	r.Walks = v.walks
 	err = c.withPolicy(ctx, func(policy *state.Policy) error {
 		for {
 			at, err := c.keys.locate(ctx, policy, path)
@@ -120,6 +121,10 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 
 func (v *View) Stat(ctx context.Context, path string) (Info, error) {
 	a, err := v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Leased: true})
+	return a.stat(path, err)
+}
+
+func (a *answer) stat(path string, err error) (Info, error) {
 	if err == nil {
 		err = a.refusal()
 	}

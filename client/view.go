@@ -18,6 +18,7 @@ type View struct {
 	unawaited []format.RuleID // protected directories whose writers it did not wait for
 	standIns  bool            // its listings hold the entries with false names too, under stand-ins
 	withDir   bool            // each query also asks for the directory that holds its path
+	walks     bool            // see device.ReadRequest.Walks
 	unleased  bool            // the Tree of each subdirectory in a listing is fresh, which no lease sees to
 }
 

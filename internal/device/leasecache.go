@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -51,15 +50,7 @@ func (ls *leaser) readLeased(ctx context.Context, r ReadRequest) (*ReadResult, e
 		return reading, ls.gate.finishAt(ctx, reading.Lease.changed)
 	}
 	ls.mu.Unlock()
-	r.Queries = append(r.Queries[:1:1], more...)
-	reading, err := ls.reader.readFresh(ctx, r)
-	if errors.Is(err, state.ErrTooLarge) && len(more) > 0 { // the caller asked for none of those
-		r.Queries = r.Queries[:1]
-		reading, err = ls.reader.readFresh(ctx, r)
-	}
-	if reading != nil {
-		reading.Found = reading.Found[:1]
-	}
+	reading, _, err := ls.readWith(ctx, r, more)
 	return reading, err
 }
 
@@ -188,7 +179,10 @@ func (ls *leaser) cacheWitness(accepted *verify.Accepted) {
 	for _, result := range accepted.Reads {
 		call := ls.reader.reads[result.ID]
 		h := ls.leaseOver(call.queries[0].Path, now)
-		if h == nil || result.TooLarge {
+		if h == nil && call.fills != nil && !call.fills.ending {
+			h = call.fills // Its term may not have begun yet.
+		}
+		if h == nil || result.TooLarge || accepted.At.Size < h.grantedAt {
 			continue
 		}
 		call.lease = h
@@ -234,6 +228,11 @@ func (ls *leaser) graft(h *Hold, files *merkle.Node, size uint64) {
 		h.changed = size
 	}
 	h.files = underPlaceholders(h.Path, merkle.Graft(shown, known, &ls.cacheBytes))
+	if above := len(h.Path) - 1; len(h.ancestors) < above {
+		if entries := state.DirsOnTheWay(files, h.Path[:above]); entries != nil {
+			h.ancestors = entries
+		}
+	}
 	h.size = size
 	h.current = true
 }

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -57,7 +56,16 @@ type leaseBackoff struct {
 	idle  bool // its last lease ended only for lack of use, so one read will do
 }
 
-// observeRead counts an answer that no lease covered, and may ask for one.
+// observe counts an answer that no lease covered, and may ask for one.
+func (ls *leaser) observe(call *readCall, f *state.Answer, now time.Time) {
+	if call.walks {
+		ls.observeWalk(&call.queries[0], f, now)
+		return
+	}
+	ls.observeRead(&call.queries[0], f, now)
+	ls.ahead.earn(call.sent)
+}
+
 func (ls *leaser) observeRead(q *format.Query, f *state.Answer, now time.Time) {
 	isDir := f.Status == format.OK && f.Entry.Kind == format.Dir
 	if isDir && q.Kind == format.Stat {
@@ -81,7 +89,7 @@ func (ls *leaser) observeRead(q *format.Query, f *state.Answer, now time.Time) {
 		if depth < len(f.AncestorHashes) {
 			hash = &f.AncestorHashes[depth]
 		}
-		reads := ls.countRead(keys[depth], binary.LittleEndian.Uint64(hash[:])|1, now)
+		reads := ls.countRead(keys[depth], format.HashStart(*hash)|1, now)
 		if reads == 0 {
 			break // others have changed it lately, and so every directory above it
 		}
@@ -91,7 +99,7 @@ func (ls *leaser) observeRead(q *format.Query, f *state.Answer, now time.Time) {
 		}
 	}
 	if wanted != nil && ls.mayLease(wanted, now) {
-		ls.askForLease(wanted)
+		ls.askFor(ls.newLease(format.SharedLease, wanted))
 	}
 }
 
@@ -142,8 +150,7 @@ func (ls *leaser) mayLease(dir format.Path, now time.Time) bool {
 	return ls.verifier.Policy.Leasable(dir) && !slices.ContainsFunc(ls.holder.holds, covers)
 }
 
-func (ls *leaser) askForLease(dir format.Path) {
-	h := ls.newLease(format.SharedLease, dir)
+func (ls *leaser) askFor(h *Hold) {
 	ls.acquiringLease = true
 	ls.running.Go(func() {
 		ls.mu.Lock()
@@ -153,6 +160,9 @@ func (ls *leaser) askForLease(dir format.Path) {
 		switch {
 		case err == nil && status == format.OK:
 			ls.observeLease(h.Path)
+			if h.forWalker {
+				ls.fillNewLease(h)
+			}
 		case !h.ending: // or else its recall has been counted
 			ls.backOff(h)
 		}

@@ -39,8 +39,7 @@ func (f *fileSystem) savedTree() source {
 type fresh struct{ client *client.Client }
 
 func (s fresh) stat(ctx context.Context, at string, fetch bool) (client.Info, error) {
-	info, _, err := s.client.Probe(ctx, at, fetch)
-	return info, err
+	return s.client.Visit(ctx, at, fetch)
 }
 
 func (s fresh) statIn(ctx context.Context, at string, fetch bool) (dir, info client.Info, err error) {

@@ -1,12 +1,17 @@
 package format
 
-import "forkguard.dev/forkguard/internal/core/codec"
+import (
+	"encoding/binary"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+)
 
 // Limits of a read.
 const (
 	MaxQueries = 256
 	MaxPage    = 4096
 	MaxUsages  = 1024
+	MaxKnown   = 512
 )
 
 // QueryKind is what a query wants to know.
@@ -21,6 +26,7 @@ const (
 	Tokens                      // those of User, but for the first Since
 	TokenKeys                   // those that User's Token has been given since it was made
 	Usages                      // the counters of Quotas
+	Subtree                     // the entries on the way to Path, and up to Limit below it, but not those in Known directories
 	queryKinds
 )
 
@@ -37,7 +43,11 @@ type Query struct {
 	User   UserID    // Tokens and TokenKeys
 	Token  TokenID   // TokenKeys
 	Quotas []QuotaID // Usages
+	Known  []uint64  // Subtree: the HashStart of each directory's trie that the asker has
 }
+
+// HashStart returns enough of a hash to tell honest ones apart.
+func HashStart(h Hash) uint64 { return binary.LittleEndian.Uint64(h[:]) }
 
 func (q *Query) Code(c *codec.Coder) {
 	codec.Uint(c, &q.Kind)
@@ -61,6 +71,9 @@ func (q *Query) Code(c *codec.Coder) {
 		q.Token.Code(c)
 	case Usages:
 		codec.Each(c, &q.Quotas, MaxUsages, codec.Uint)
+	case Subtree:
+		codec.Uint(c, &q.Limit)
+		codec.Each(c, &q.Known, MaxKnown, codec.Uint)
 	case DryRun:
 		q.Update.Code(c)
 		codec.Uint(c, &q.Stamp)

@@ -34,6 +34,7 @@ type Answer struct {
 
 	Children []DirEntry
 	More     bool // children, links or tokens follow those given
+	Visited  int  // the entries below the path that a Subtree has looked at
 
 	Tip         *format.PlacedLink // the last link, if the path is in a protected directory
 	Reservation format.Reservation // and who may make the next
@@ -77,6 +78,9 @@ func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 	if q.Kind == format.Usages {
 		f.Usages = s.usages(w, q)
 	}
+	if q.Kind == format.Subtree {
+		visitWay(w, s.Files, q.Path)
+	}
 	dir := s.Files
 	if len(q.Path) > 0 {
 		parent, tag := split(q.Path)
@@ -104,6 +108,8 @@ func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 		f.Status = format.NotDir
 	case q.Kind == format.List:
 		f.list(w, dir, q, children)
+	case q.Kind == format.Subtree && q.Limit > 0:
+		f.visitSubtree(w, dir, q)
 	case q.Kind == format.ChainLinks && f.Tip != nil:
 		s.links(w, &f, q)
 	case q.Kind == format.DryRun:

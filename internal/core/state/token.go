@@ -232,7 +232,7 @@ func (p *Policy) TokenAdmits(t *format.TokenGrant, q *format.Query) bool {
 		return t.Reaches(q.Path)
 	case format.TokenKeys:
 		return len(q.Path) == 0 && q.Token == t.ID()
-	case format.List, format.Locks:
+	case format.List, format.Subtree, format.Locks:
 		return t.Covers(q.Path)
 	}
 	return false
