@@ -185,7 +185,9 @@ func (ls *leaser) cacheWitness(accepted *verify.Accepted) {
 		if h == nil || result.TooLarge || accepted.At.Size < h.grantedAt {
 			continue
 		}
-		call.lease = h
+		if !h.isPartial() {
+			call.lease = h
+		}
 		ls.cacheListings(h, call.queries, result.Answers)
 		if !slices.Contains(leases, h) {
 			leases = append(leases, h)

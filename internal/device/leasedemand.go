@@ -146,7 +146,7 @@ func (ls *leaser) mayLease(dir format.Path, now time.Time) bool {
 	if ls.acquiringLease || ls.holder.closing || now.Sub(ls.counterLostAt) < afterCopy || !ls.enrolled || ls.leases.Load() >= maxLeases {
 		return false
 	}
-	covers := func(h *Hold) bool { return !h.Kind.IsLock() && dir.Within(h.Path) } // though it may be late or ending
+	covers := func(h *Hold) bool { return !h.Kind.IsLock() && !h.isPartial() && dir.Within(h.Path) } // though it may be late or ending
 	return ls.verifier.Policy.Leasable(dir) && !slices.ContainsFunc(ls.holder.holds, covers)
 }
 
@@ -165,6 +165,9 @@ func (ls *leaser) askFor(h *Hold) {
 			}
 		case !h.ending: // or else its recall has been counted
 			ls.backOff(h)
+			if h.forWalker && err == nil && status == format.Void {
+				ls.askForWalker(h.Path, time.Now())
+			}
 		}
 	})
 }
@@ -191,9 +194,16 @@ func (ls *leaser) observeLease(dir format.Path) {
 // backOff is called for a lease that was refused or recalled.
 func (ls *leaser) backOff(h *Hold) {
 	key, now := h.Path.Key(), time.Now()
+	if h.isPartial() {
+		ls.backOffPartial(h, now)
+		return
+	}
 	pause := minBackoff
 	if h.hits < hitsToPay {
 		pause = min(max(ls.backoffs[key].last*3/2, minBackoff), longestBackoff)
+	}
+	heldNobodyUp := h.forWalker && !h.recalled
+	if h.hits < hitsToPay && !heldNobodyUp {
 		ls.caution = min(ls.caution+1, maxCaution)
 		ls.cautioned = now
 	}

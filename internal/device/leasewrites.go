@@ -56,6 +56,8 @@ func (ls *leaser) applyToLeases(f *signedOp) {
 		case h.Kind.IsLock() || h.ending:
 		case slices.ContainsFunc(changes, func(c format.Change) bool { return state.Displaces(&c, h.Path) }):
 			ls.holder.end(h)
+		case h.isPartial() && f.saved.Size > h.size: // Its cache may be too old to make the update on.
+			h.current = false
 		case h.current && f.saved.Size > h.size: // or else a witness has shown it already
 			s := state.State{Files: h.files, Policy: ls.verifier.Policy}
 			files, known := s.ApplyWithin(&f.op.Structure, h.Path)

@@ -72,11 +72,13 @@ func (ls *leaser) readWalking(ctx context.Context, r ReadRequest) (*ReadResult, 
 // answerWalker answers from the cache. If it cannot, it returns any lease whose cache lacks the answer.
 func (ls *leaser) answerWalker(queries []format.Query) (*ReadResult, *Hold) {
 	q, now := &queries[0], elapsed.Now()
-	h := ls.leaseOver(q.Path, now)
+	h := ls.anyLeaseOver(q.Path, now)
 	if h == nil {
 		return nil, nil
 	}
-	h.used = now
+	if !h.isPartial() {
+		h.used = now
+	}
 	isRoot := len(q.Path) == 0 // Its link count is in the registry, which is not cached.
 	if isRoot || !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, true) {
 		return nil, nil
@@ -91,6 +93,9 @@ func (ls *leaser) answerWalker(queries []format.Query) (*ReadResult, *Hold) {
 	if ls.mayBeChangingByLink(&reading.Found[0].Entry) {
 		return nil, nil
 	}
+	if h.isPartial() && !state.CoversPartially(h.files, h.cutoff, q, &reading.Found[0]) {
+		return nil, nil
+	}
 	if len(queries) > 1 {
 		dir := ls.cachedDir(h, queries[1].Path)
 		if dir == nil {
@@ -98,6 +103,7 @@ func (ls *leaser) answerWalker(queries []format.Query) (*ReadResult, *Hold) {
 		}
 		reading.Found = append(reading.Found, dir.Found[0])
 	}
+	h.used = now
 	h.earn(creditPerHit)
 	return reading, h
 }
@@ -121,6 +127,11 @@ func (h *Hold) queriesAfterMiss(q *format.Query) []format.Query {
 	case h.fetched[dir.Key()] == 1:
 		h.missedDirs++
 		queries = append(queries, h.subtreeQuery(dir, limit))
+		mayFitWhole := h.fetched[h.Path.Key()] == 0
+		if rest := min(h.credit()-limit, format.MaxPage); mayFitWhole && rest >= leastFetch {
+			h.fetched[h.Path.Key()]++
+			return append(queries, h.subtreeQuery(h.Path, rest))
+		}
 		return append(queries, h.siblingQueries(dir, h.credit()-limit)...)
 	case len(dir) < len(q.Path): // It is larger than a page.
 		after := q.Path[len(dir)].File()
@@ -250,5 +261,5 @@ func (ls *leaser) fillNewLease(h *Hold) {
 func (d *Device) IsLeased(path format.Path) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.leaser.leaseOver(path, elapsed.Now()) != nil
+	return d.leaser.anyLeaseOver(path, elapsed.Now()) != nil
 }

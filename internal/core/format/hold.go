@@ -90,11 +90,37 @@ type Acquire struct {
 	Path   Path
 	File   Stamp   // of a lock: the ID of the entry at Path, or 0 for the root
 	Ranges []Range // of a lock: all that it is to hold
+	// Cutoff, if positive, makes a shared lease partial. It is compared with entries' Ctime.
+	Cutoff int64
 }
+
+// partialLease takes the place of the kind in the encoding of an Acquire that has a Cutoff.
+const partialLease = holdKinds
 
 func (t *Acquire) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Serial)
-	t.Kind.Code(c)
+	kind := t.Kind
+	if t.Cutoff != 0 {
+		kind = partialLease
+	}
+	codec.Uint(c, &kind)
+	if kind == partialLease {
+		cutoff := uint64(t.Cutoff)
+		codec.Uint(c, &cutoff)
+		if c.Reading() {
+			t.Cutoff = int64(cutoff)
+		}
+		if t.Cutoff <= 0 {
+			c.Fail("a partial lease without a cutoff")
+		}
+		kind = SharedLease
+	}
+	if kind >= holdKinds {
+		c.Fail("unknown kind of hold")
+	}
+	if c.Reading() {
+		t.Kind = kind
+	}
 	t.Path.Code(c)
 	if t.Kind.IsLock() {
 		codec.Uint(c, &t.File)

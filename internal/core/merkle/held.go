@@ -3,27 +3,31 @@ package merkle
 import "forkguard.dev/forkguard/internal/core/format"
 
 // maxSurveyed bounds the nodes that WholeDirs looks at.
-const maxSurveyed = 1 << 15
+const maxSurveyed = 1 << 16
 
-// WholeDirs returns the hashes of the directories at or below a cached trie that can be listed
-// to their end, in any version that it keeps. It returns at most limit, the shallowest first.
-func WholeDirs(top *Node, limit int) (hashes []format.Hash) {
-	s := survey{dirs: []*Node{top}}
-	for ; len(s.dirs) > 0 && len(hashes) < limit; s.dirs = s.dirs[1:] {
-		dir := s.dirs[0].older()
-		if dir != nil && s.visit(dir) {
-			hashes = append(hashes, dir.Hash())
-		}
-	}
-	return hashes
+// WholeDirs returns the hashes of the largest subtrees of a cached directory that are there
+// with all their entries, in any version that it keeps. It returns at most limit.
+func WholeDirs(top *Node, limit int) []format.Hash {
+	var s survey
+	s.visitDir(top)
+	return s.whole[:min(len(s.whole), limit)]
 }
 
 type survey struct {
-	dirs    []*Node
+	whole   []format.Hash
 	visited int
 }
 
-// visit queues the subdirectories in a trie, and reports whether it has all its entries.
+// visitDir and visit report whether the present version of a trie is there with all below it.
+func (s *survey) visitDir(trie *Node) bool {
+	kept, before := trie.older(), len(s.whole)
+	if kept == nil || !s.visit(kept) {
+		return trie == nil
+	}
+	s.whole = append(s.whole[:before], kept.Hash())
+	return kept == trie
+}
+
 func (s *survey) visit(n *Node) bool {
 	s.visited++
 	switch {
@@ -38,8 +42,5 @@ func (s *survey) visit(n *Node) bool {
 		left := s.visit(n.child[0])
 		return s.visit(n.child[1]) && left
 	}
-	if n.IsDir() {
-		s.dirs = append(s.dirs, n.child[0])
-	}
-	return n.kind&flagClosed == 0
+	return s.visitDir(n.child[0]) && n.kind&flagClosed == 0
 }

@@ -226,7 +226,7 @@ func (e *EpochBuilder) acquire(s *format.Structure, b budget) format.Status {
 	if t.Kind.IsLock() {
 		e.setLock(&h, format.Lock{HoldID: id, Ranges: t.Ranges})
 	} else {
-		e.indexLease(&h, id, leaseLeaf(id), format.NewStamp(s.Device, s.Counter, 0))
+		e.indexLease(&h, id, leaseLeaf(id, t.Cutoff), format.NewStamp(s.Device, s.Counter, 0))
 	}
 	if isNew {
 		e.setRecord(e.walk, holdTag(id), &h)

@@ -28,10 +28,10 @@ func (p *Policy) Leasable(dir format.Path) bool {
 	return len(dir) <= format.MaxLeaseDepth && !slices.ContainsFunc(p.Rules, overlaps)
 }
 
-// leaseLeaf returns a lease as an index holds it: an empty file named by its HoldID.
+// leaseLeaf returns a lease as an index holds it: an empty file named by its HoldID, with any cutoff as its Ctime.
 // A node stores the indexes like directories, and expects only entries in those.
-func leaseLeaf(id format.HoldID) *merkle.Node {
-	return merkle.Leaf(holdTag(id).File(), codec.Encode(&format.Entry{Name: codec.Encode(&id)}))
+func leaseLeaf(id format.HoldID, cutoff int64) *merkle.Node {
+	return merkle.Leaf(holdTag(id).File(), codec.Encode(&format.Entry{Name: codec.Encode(&id), Ctime: cutoff}))
 }
 
 // indexLease puts a lease's leaf into its index, or removes it if leaf is nil.
@@ -73,7 +73,9 @@ func (x *search) change(c *format.Change) {
 	}
 	for _, path := range [...]format.Path{c.Path, c.To} {
 		if len(path) > 0 && x.Policy.MayWrite(x.by.Principal(), x.Policy.Rule(path[:len(path)-1])) {
+			x.changed = changedPath{action: c.Action, path: path}
 			x.leases(format.SharedLease, path)
+			x.changed = changedPath{}
 			x.leases(format.ExclusiveLease, path)
 		}
 	}
@@ -104,24 +106,30 @@ type visit struct {
 func (x *search) leasesIn(dir *merkle.Node, below bool) {
 	v := visit{below: below}
 	x.unbudgeted(func() { v.dir = string(x.walk.Value(dir)) })
-	if x.visited[v] || x.done() {
+	latest, isVisited := x.visited[v]
+	nothingNew := isVisited && (latest == 0 || x.passes(latest))
+	if nothingNew || x.done() {
 		return
 	}
 	if x.visited == nil {
-		x.visited = map[visit]bool{}
+		x.visited = map[visit]int64{}
 	}
-	x.visited[v] = true
+	x.visited[v] = 0
 	after := &lastName
 	if below {
 		after = nil
 	}
 	x.walk.Range(dir.Children(), after, func(leaf *merkle.Node, value []byte) bool {
 		var id format.HoldID
+		e := decodeEntry(value)
 		switch {
 		case leaf.IsDir():
 			x.leasesIn(leaf, true)
-		case codec.Decode(decodeEntry(value).Name, &id) != nil: // only in a state that no replay would accept
-		case !x.isOwn(id):
+		case codec.Decode(e.Name, &id) != nil: // only in a state that no replay would accept
+		case x.isOwn(id):
+		case e.Ctime > 0 && !below && x.spare(e.Ctime):
+			x.visited[v] = max(x.visited[v], e.Ctime)
+		default:
 			x.add(id)
 		}
 		return !x.done()

@@ -49,6 +49,7 @@ type recalls struct {
 	heads    elapsed.Heads
 	aged     uint64 // the size that the history had nodeTerm ago
 	writes   recentWrites
+	heldUp   recentWrites // those that have met a lease. Only they keep a partial one out
 	recalled map[format.HoldID]recallTimes
 	swept    time.Time
 	askedFor uint64 // the last Forced that users were asked to confirm
@@ -74,6 +75,7 @@ func (f *Frontend) recallEverywhere(r *RecallMsg, now time.Time) {
 
 func (f *Frontend) recall(r *RecallMsg, now time.Time) {
 	f.writes.note(r.Path, true, noDevice, now)
+	f.heldUp.note(r.Path, true, noDevice, now)
 	for _, id := range r.Leases {
 		times, known := f.recalled[id]
 		if !known {
@@ -119,8 +121,10 @@ func (f *Frontend) noteHolds(e *ledger.Epoch, now time.Time) {
 			f.writes.noteUpdate(&n.Structure, false, now)
 		case format.Leased:
 			f.writes.noteUpdate(&n.Structure, true, now)
+			f.heldUp.noteUpdate(&n.Structure, true, now)
 			for _, name := range f.tip.LinkedNames(&n.Structure) {
 				f.writes.note(name, true, n.Structure.Device, now)
+				f.heldUp.note(name, true, n.Structure.Device, now)
 			}
 			f.recallFor(&n.Structure, now)
 		}
@@ -230,6 +234,9 @@ func (s *session) declines(v *save, now time.Time) bool {
 	}
 	if take == nil || v.waitedForHolders { // its own recall must not count against it
 		return declined
+	}
+	if take.Cutoff != 0 {
+		return declined || s.frontend.heldUp.byOthers(take.Path, s.device, now)
 	}
 	return declined || s.frontend.writes.byOthers(take.Path, s.device, now)
 }

@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func (u user) visit(path string) client.Info {
+	u.t.Helper()
+	_, info, err := u.ProbeIn(u.ctx, path, false)
+	u.ok(err)
+	return info
+}
+
+func TestAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
+	t.Parallel()
+	_, alice, bob := start(t, 1)
+	paths := bob.fill("/tree", 40, 30)
+	bob.apply(bob.file("/tree/top", "1"))
+	bob.visit("/tree/top")
+	bob.until("one read has led to a lease", func() bool { return bob.IsLeased("/tree") })
+	// A renewal that is late on a busy machine costs reads, which say nothing of what was fetched.
+	asked := bob.asks(func() {
+		for _, path := range paths {
+			bob.until("the lease serves", func() bool { return bob.IsLeased("/tree") })
+			bob.visit(path)
+		}
+	})
+	if asked > 4 {
+		t.Fatalf("walking 40 directories took %d reads", asked)
+	}
+	alice.apply(alice.file(paths[7], "new"))
+	if size := bob.visit(paths[7]).Size; size != 3 {
+		t.Fatalf("after another's save the size is %d", size)
+	}
+}
+
+func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
+	t.Parallel()
+	_, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/d", none), alice.file("/d/old", "1"), alice.file("/d/log", ""))
+	round := 0
+	writeAndCheck := func() {
+		round++
+		name := fmt.Sprint("/d/new", round)
+		if _, err := bob.Visit(bob.ctx, name, false); !errors.Is(err, fs.ErrNotExist) {
+			t.Fatalf("%s before it was made: %v", name, err)
+		}
+		alice.apply(alice.file(name, ""), alice.file("/d/log", name))
+		bob.visit(name)
+		listed := 0
+		dir, err := bob.ListWithDir(bob.ctx, "/d", func(client.Info) bool {
+			listed++
+			return true
+		})
+		bob.ok(err)
+		want := bob.seesAs(alice, "/d")
+		if listed != 2+round || !dir.ModTime.Equal(want.ModTime) || bob.visit("/d/log").Version != bob.seesAs(alice, "/d/log").Version {
+			t.Fatalf("round %d shows something old: %d entries", round, listed)
+		}
+	}
+	var lease *client.Lease
+	bob.until("one lease has served before and after a save", func() bool {
+		lease = bob.visit("/d/old").Lease
+		writeAndCheck()
+		return lease != nil && bob.visit("/d/old").Lease == lease
+	})
+	alice.apply(alice.file("/d/old", "22"))
+	if lease.Remaining() > 0 || bob.visit("/d/old").Size != 2 {
+		t.Fatal("a save of a covered file did not end the lease")
+	}
+}
