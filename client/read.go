@@ -90,7 +90,7 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 	r.Walks = v.walks
 	err = c.withPolicy(ctx, func(policy *state.Policy) error {
 		for {
-			at, err := c.keys.locate(ctx, policy, path)
+			at, err := c.locateAgain(ctx, policy, path)
 			if err != nil {
 				return err
 			}

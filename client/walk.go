@@ -2,8 +2,13 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"path"
+	"sync"
+	"sync/atomic"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
 )
 
@@ -12,7 +17,7 @@ import (
 
 // Visit is [Client.Probe] for a caller that walks a tree. A directory's Tree may be old.
 func (c *Client) Visit(ctx context.Context, at string, fetch bool) (Info, error) {
-	a, err := (&View{client: c, walks: true}).probe(ctx, at, fetch)
+	a, err := c.walker(false).probe(ctx, at, fetch)
 	return a.stat(at, err)
 }
 
@@ -20,7 +25,7 @@ func (c *Client) Visit(ctx context.Context, at string, fetch bool) (Info, error)
 // That takes no further round trip. dir is set even with ErrNotExist, unless the directory is missing too.
 // Its Tree and its times may be unknown or old.
 func (c *Client) ProbeIn(ctx context.Context, at string, fetch bool) (dir, info Info, err error) {
-	a, err := (&View{client: c, withDir: true, walks: true}).probe(ctx, at, fetch)
+	a, err := c.walker(true).probe(ctx, at, fetch)
 	if err == nil && a.dir != nil && a.dir.refusal() == nil {
 		dir = a.dir.entry()
 	}
@@ -42,7 +47,7 @@ func (c *Client) dirOf(at string, located *place, reading *device.ReadResult) *a
 // ListWithDir is [Client.List] for a caller that walks a tree. It calls each until that returns false, and also
 // describes the directory that was listed. The Tree of any directory, and a subdirectory's times and Links, may be old.
 func (c *Client) ListWithDir(ctx context.Context, at string, each func(Info) bool) (dir Info, err error) {
-	dir, err = (&View{client: c, walks: true}).list(ctx, at, each)
+	dir, err = c.walker(false).list(ctx, at, each)
 	return dir, fail("list", at, err)
 }
 
@@ -63,4 +68,63 @@ func (c *Client) Prefetch(ctx context.Context, info *Info) error {
 		_, err = f.getter(true)(ctx, info.ref.Root, 0)
 	}
 	return fail("read", f.path, err)
+}
+
+// maxPlaces bounds the paths whose tags are remembered.
+const maxPlaces = 4096
+
+// walking is what a client keeps once it has been used to walk.
+type walking struct {
+	begun atomic.Bool
+
+	mu     sync.Mutex
+	policy *state.Policy
+	places map[string]place // under that policy
+}
+
+// walkedMemo is where the cache keeps the entries that leases knew, as the servers have them.
+var walkedMemo = format.Hash(sha256.Sum256([]byte("forkguard: walked entries")))
+
+func (c *Client) walker(withDir bool) *View {
+	if !c.walking.begun.Load() && !c.walking.begun.Swap(true) {
+		c.device.LoadWalked(c.cache.Memo(walkedMemo))
+	}
+	return &View{client: c, walks: true, withDir: withDir}
+}
+
+// keepWalked leaves the entries that are known to the next client on this home. The device is closed.
+func (c *Client) keepWalked() {
+	if !c.walking.begun.Load() {
+		return
+	}
+	if dump := c.device.DumpWalked(); dump != nil {
+		c.cache.PutMemo(walkedMemo, dump)
+	}
+}
+
+// locateAgain is keyring.locate that remembers its answers for a walker, who asks about each path many times.
+func (c *Client) locateAgain(ctx context.Context, p *state.Policy, at string) (place, error) {
+	w := &c.walking
+	if !w.begun.Load() || c.keys.token != nil { // A token can get keys under one policy.
+		return c.keys.locate(ctx, p, at)
+	}
+	w.mu.Lock()
+	located, known := w.places[at]
+	known = known && w.policy == p
+	w.mu.Unlock()
+	if known {
+		return located, nil
+	}
+	located, err := c.keys.locate(ctx, p, at)
+	if err != nil || located.isStandIn {
+		return located, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.policy != p || len(w.places) == maxPlaces {
+		w.policy = p
+		w.places = map[string]place{}
+	}
+	w.places[at] = located
+	return located, nil
 }

@@ -17,7 +17,6 @@ func (u user) visit(path string) client.Info {
 }
 
 func TestAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
-	t.Parallel()
 	_, alice, bob := start(t, 1)
 	paths := bob.fill("/tree", 40, 30)
 	bob.apply(bob.file("/tree/top", "1"))
@@ -40,7 +39,6 @@ func TestAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
 }
 
 func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
-	t.Parallel()
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/old", "1"), alice.file("/d/log", ""))
 	round := 0

@@ -294,11 +294,12 @@ func (ls *leaser) cachedDir(h *Hold, path format.Path) *ReadResult {
 	case len(path) < len(h.Path) || !h.current:
 		return nil
 	default:
-		reading := ls.answerFromCache(h, &format.Query{Kind: format.Stat, Path: path})
-		if reading == nil || reading.Found[0].Status != format.OK {
+		var isKnown bool
+		entry, isKnown = state.DirAt(h.files, path)
+		if !isKnown {
 			return nil
 		}
-		entry = reading.Found[0].Entry
+		h.hits++
 	}
 	if entry.Kind != format.Dir || ls.gate.markFinished() != nil {
 		return nil

@@ -263,3 +263,28 @@ func (d *Device) IsLeased(path format.Path) bool {
 	defer d.mu.Unlock()
 	return d.leaser.anyLeaseOver(path, elapsed.Now()) != nil
 }
+
+// maxDump bounds what one run leaves to the next, which is about 50,000 entries.
+const maxDump = 12 << 20
+
+// DumpWalked encodes what ended leases knew. It returns nil if that is nothing.
+func (d *Device) DumpWalked() []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.leaser.retired == nil {
+		return nil
+	}
+	return merkle.Dump(d.leaser.retired, maxDump)
+}
+
+// LoadWalked takes what an earlier run has dumped. No part of that is used until a witness shows its hash.
+func (d *Device) LoadWalked(dump []byte) {
+	var size int
+	known := merkle.Load(dump, &size)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.leaser.retired == nil {
+		d.leaser.retired = known
+		d.leaser.cacheBytes += size
+	}
+}

@@ -76,7 +76,7 @@ func (ls *leaser) askForWalker(dir format.Path, now time.Time) {
 	var cutoff int64
 	if now.Before(ls.backoffs[dir.Key()].until) {
 		covers := func(h *Hold) bool { return h.isPartial() && dir.Within(h.Path) }
-		if now.Before(ls.partial.until) || slices.ContainsFunc(ls.holder.holds, covers) {
+		if !ls.verifier.Policy.HasPartialLeases() || now.Before(ls.partial.until) || slices.ContainsFunc(ls.holder.holds, covers) {
 			return
 		}
 		cutoff = max(ls.config.Clock().Add(-activeFor).UnixNano(), 1)

@@ -3,9 +3,9 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"path"
 	"slices"
 	"time"
 
@@ -123,13 +123,19 @@ func (n *node) with(ctx context.Context, do func() error) error {
 }
 
 func (n *node) path() string {
+	var room [256]byte
+	return cmp.Or(string(n.appendPath(room[:0])), "/")
+}
+
+// appendPath appends nothing for the root.
+func (n *node) appendPath(b []byte) []byte {
 	switch {
 	case n.movedTo != "":
-		return n.movedTo
+		return append(b, n.movedTo...)
 	case n.parent == nil:
-		return "/"
+		return b
 	}
-	return path.Join(n.parent.path(), n.name)
+	return append(append(n.parent.appendPath(b), '/'), n.name...)
 }
 
 // attach makes n what name means in dir.

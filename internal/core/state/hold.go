@@ -292,7 +292,7 @@ func (s *State) newHold(w *merkle.Walk, by *format.Structure, t *format.Acquire)
 		return h, format.OK
 	case entry.Kind != format.Dir:
 		return h, format.NotDir
-	case !s.Policy.Leasable(t.Path):
+	case !s.Policy.Leasable(t.Path), t.Cutoff != 0 && !s.Policy.HasPartialLeases():
 		return h, format.Invalid
 	}
 	h.path = t.Path

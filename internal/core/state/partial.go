@@ -20,6 +20,9 @@ const (
 	maxSpared = 1024
 )
 
+// HasPartialLeases reports whether the rules in force allow them.
+func (p *Policy) HasPartialLeases() bool { return p.Settings.Apply >= format.ApplyTokens }
+
 // activeUntil returns the latest cutoff that lets a change be made at a path.
 func activeUntil(w *merkle.Walk, files *merkle.Node, action format.Action, path format.Path) int64 {
 	ctime := func(leaf *merkle.Node) int64 {

@@ -15,6 +15,17 @@ import (
 
 const cutoff = 100
 
+var partialPolicy = fx.NewPresentTeam(0, 1, 2).Policy
+
+func newPartialWorld(t *testing.T) *world {
+	return &world{&state.State{Policy: partialPolicy}, t, state.Genesis(partialPolicy)}
+}
+
+func TestEarlierRulesHaveNoPartialLeases(t *testing.T) {
+	w, _ := leasedWorld(t)
+	w.expect(format.Invalid, w.renewal(2, partialLease("a", cutoff)))
+}
+
 func (w *world) updateAt(time int64, changes ...format.Change) order {
 	o := w.update(2, changes...)
 	o.Update.Time = time
@@ -43,7 +54,7 @@ func TestAPartialLeaseLetsOnlyActiveEntriesChange(t *testing.T) {
 		"move of the leased dir":  {changes{fx.Move("a", "z")}, format.Leased},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
+			w := newPartialWorld(t)
 			w.expect(format.OK, w.updateAt(cutoff-1, fx.Do(format.MakeDir, "a"), fx.Do(format.MakeDir, "a/busy"),
 				fx.Do(format.MakeDir, "a/quiet"), fx.Write("a/busy/old", 1), fx.Write("a/quiet/log", 1)))
 			w.expect(format.OK, w.updateAt(cutoff, fx.Write("a/busy/new", 1), fx.Write("a/quiet/log", 1)))
@@ -87,7 +98,7 @@ func TestNothingThatAPartialLeaseCoversEverChanges(t *testing.T) {
 	passed := 0
 	for seed := range uint64(150) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		w := newWorld(t)
+		w := newPartialWorld(t)
 		w.expect(format.OK, w.updateAt(cutoff, fx.Do(format.MakeDir, "a")))
 		for range 25 {
 			w.epoch(w.randomUpdate(r, paths[1:]))

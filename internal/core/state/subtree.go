@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 )
@@ -28,9 +30,22 @@ func DirsOnTheWay(files *merkle.Node, path format.Path) (entries []format.Entry)
 		return nil
 	}
 	for _, value := range values {
-		entries = append(entries, decodeEntry(append([]byte(nil), value...)))
+		entries = append(entries, decodeEntry(bytes.Clone(value)))
 	}
 	return entries
+}
+
+// DirAt returns the entry at a path that is not empty, if files shows that to be a directory.
+func DirAt(files *merkle.Node, path format.Path) (format.Entry, bool) {
+	var w merkle.Walk
+	parent, name := split(path)
+	dir, _ := descend(&w, files, parent, nil)
+	leaf := child(&w, dir, name)
+	if leaf == nil || !isDir(leaf) {
+		return format.Entry{}, false
+	}
+	entry := decodeEntry(bytes.Clone(w.Value(leaf)))
+	return entry, w.Err() == nil
 }
 
 // visitSubtree goes breadth first, and passes over the directories that the asker has.

@@ -7,7 +7,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// A memo is verified data that is kept under a key of the caller's, which must determine it for ever.
+// A memo is verified data that is kept under a key of the caller's, which must determine it for ever
+// unless any of its values will do.
 // Memos have room of their own, so that the contents of a large tree do not push out its listings.
 
 // memoShare is how many times more room there is for blocks.
