@@ -72,3 +72,28 @@ func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
 		t.Fatal("a save of a covered file did not end the lease")
 	}
 }
+
+func TestTheNextClientOnAHomeFetchesOnlyWhatHasChanged(t *testing.T) {
+	cluster, _, bob := start(t, 1)
+	paths := bob.fill("/tree", 20, 150)
+	bob.apply(bob.file("/tree/top", "1"))
+	walk := func() (received int64) {
+		bob.until("a lease serves", func() bool { return bob.visit("/tree/top").Lease != nil })
+		_, received = bob.traffic(func() {
+			for _, path := range paths {
+				bob.visit(path)
+			}
+		})
+		return received
+	}
+	first := walk()
+	cluster.CloseClient("bob")
+	bob = as(t, cluster, "bob")
+	bob.apply(bob.file(paths[0], "new"))
+	if again := walk(); again > first/3 {
+		t.Errorf("the walk took %d bytes at first, and %d the second time", first, again)
+	}
+	if size := bob.visit(paths[0]).Size; size != 3 {
+		t.Errorf("a file that was saved in between has %d bytes", size)
+	}
+}
