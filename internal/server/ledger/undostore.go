@@ -22,6 +22,9 @@ const (
 	undoEmptied = 2 // directory -> epoch
 )
 
+// undoPageBytes is small, since a reader of one directory unpacks a whole page.
+const undoPageBytes = 16 << 10
+
 // putUndo adds the log of epochs that are in the tries, and end in a checkpoint.
 func (b *batch) putUndo(from *Epoch, epochs []*Epoch) error {
 	if len(epochs) == 0 {
@@ -40,7 +43,7 @@ func (b *batch) putUndoLog(u *undoLog, s Span) {
 	var page []byte
 	for i, r := range u.records {
 		page = cold.AppendRecord(page, r)
-		if len(page) >= pageBytes || i == len(u.records)-1 {
+		if len(page) >= undoPageBytes || i == len(u.records)-1 {
 			b.buf = s2.Encode(b.buf[:cap(b.buf)], page)
 			b.Set(append(key(keyUndo, s.To, undoPage), r.Key...), b.buf, nil)
 			page = page[:0]
@@ -89,6 +92,14 @@ func (l *Ledger) undoAround(number uint64) (s Span, err error) {
 	defer b.Close()
 	b.putUndoLog(u, s)
 	return s, b.Commit(pebble.NoSync)
+}
+
+// hasUndoThrough reports whether a warm state lies inside a stored log, and not at either end.
+func (l *Ledger) hasUndoThrough(size uint64) bool {
+	var from uint64
+	to, err := l.checkpointFrom(size)
+	isBetween := err == nil && to > size && size >= l.savedWarmFrom()
+	return isBetween && l.get(key(keyUndo, to, undoStart), integer(&from)) == nil && from < size
 }
 
 // storedUndo yields the records of such a log that have some keys. It fails if Prune has begun to delete it.
