@@ -259,6 +259,8 @@ func (ls *leaser) trimCache() {
 	slices.SortFunc(holds, func(a, b *Hold) int { return int((b.used - a.used) / time.Millisecond) })
 	for _, h := range holds {
 		h.files = merkle.Prune(h.files, &budget)
+		h.trimmed = h.trimmed || budget <= 0
+		h.fetched = nil
 	}
 	ls.retired = merkle.Prune(ls.retired, &budget)
 	ls.cacheBytes = allowed - budget

@@ -32,6 +32,7 @@ type leaseWalk struct {
 	fetching  []format.Path // directories whose subtrees are on their way
 	// fetched counts the fetches of each directory that have left it incomplete, by Path.Key.
 	fetched map[uint64]int
+	leftOut int  // reads of entries that were active when a partial lease was taken, and are no longer
 	trimmed bool // the tree is too large for the cache, so what is fetched early may be gone before its use
 }
 
@@ -127,7 +128,7 @@ func (h *Hold) queriesAfterMiss(q *format.Query) []format.Query {
 	case h.fetched[dir.Key()] == 1:
 		h.missedDirs++
 		queries = append(queries, h.subtreeQuery(dir, limit))
-		mayFitWhole := h.fetched[h.Path.Key()] == 0
+		mayFitWhole := h.fetched[h.Path.Key()] == 0 && !h.trimmed
 		if rest := min(h.credit()-limit, format.MaxPage); mayFitWhole && rest >= leastFetch {
 			h.fetched[h.Path.Key()]++
 			return append(queries, h.subtreeQuery(h.Path, rest))

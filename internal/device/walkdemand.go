@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
 // One call of a program costs a walker a read for each name on its path, so a lease pays at the next call. A walker
@@ -40,13 +41,31 @@ func (ls *leaser) observeWalk(q *format.Query, f *state.Answer, now time.Time) {
 	if ls.watched == nil || len(ls.watched) >= maxWatched {
 		ls.watched = map[uint64]watchedDir{}
 	}
-	if ls.countRead(dir.Key(), 0, now) < ls.readsNeeded(now)/readsForLease {
+	key := ^dir.Key() // Other readers' counts stop where others write.
+	if ls.countRead(key, 0, now) < ls.readsNeeded(now)/readsForLease {
 		return
+	}
+	if h := ls.anyLeaseOver(q.Path, elapsed.Now()); h != nil && f.Status == format.OK {
+		ls.observeLeftOut(h, &f.Entry)
 	}
 	if wider := ls.commonAncestor(dir); len(wider) > 0 {
 		ls.askForWalker(wider, now)
 	}
 	ls.askForWalker(dir, now)
+}
+
+func (ls *leaser) newCutoff() int64 { return max(ls.config.Clock().Add(-activeFor).UnixNano(), 1) }
+
+// observeLeftOut ends a partial lease once a later cutoff would have spared enough reads.
+func (ls *leaser) observeLeftOut(h *Hold, e *format.Entry) {
+	hasSettled := h.isPartial() && h.cutoff <= e.Ctime && e.Ctime < ls.newCutoff()
+	if !hasSettled {
+		return
+	}
+	h.leftOut++
+	if h.leftOut == readsForLease {
+		ls.holder.end(h)
+	}
 }
 
 // walkedDir returns the directory in which a read shows its caller to be at work, or nil.
@@ -79,7 +98,7 @@ func (ls *leaser) askForWalker(dir format.Path, now time.Time) {
 		if !ls.verifier.Policy.HasPartialLeases() || now.Before(ls.partial.until) || slices.ContainsFunc(ls.holder.holds, covers) {
 			return
 		}
-		cutoff = max(ls.config.Clock().Add(-activeFor).UnixNano(), 1)
+		cutoff = ls.newCutoff()
 	}
 	h := ls.newLease(format.SharedLease, dir)
 	h.forWalker = true
