@@ -206,7 +206,11 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 		if err != nil {
 			return dir, err
 		}
+		isMixed := dir.IsDir() && dir.Tree != a.Tree
 		dir = a.entry()
+		if isMixed { // Under a partial lease, the pages can differ in what lies deeper.
+			dir.Tree = unknownTree
+		}
 		if goesOn, err := v.decodePage(ctx, path, a, each); !goesOn {
 			return dir, err
 		}

@@ -70,6 +70,9 @@ func (c *Client) Prefetch(ctx context.Context, info *Info) error {
 	return fail("read", f.path, err)
 }
 
+// unknownTree is no directory's hash.
+var unknownTree = [32]byte{1}
+
 // maxPlaces bounds the paths whose tags are remembered.
 const maxPlaces = 4096
 

@@ -214,12 +214,28 @@ func (s *snapshot) open(ctx context.Context, dir string) (map[string]*client.Inf
 	if d.entries != nil {
 		return d.entries, nil
 	}
-	entries, err := collectEntries(s.view.List(ctx, dir))
+	entries, err := s.load(ctx, dir, info.Tree)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.entries += 1 + len(entries)
 	d.entries = entries
 	return entries, err
+}
+
+// load lists a directory that has a given hash in the view. A lease mostly has that version, with all below it.
+func (s *snapshot) load(ctx context.Context, dir string, tree [32]byte) (map[string]*client.Info, error) {
+	if s.at == nil && s.client.IsLeased(dir) {
+		entries := map[string]*client.Info{}
+		now, err := s.client.ListWithDir(ctx, dir, func(info client.Info) bool {
+			info.Epoch = s.view.Epoch()
+			entries[info.Name] = &info
+			return true
+		})
+		if err == nil && now.Tree == tree {
+			return entries, nil
+		}
+	}
+	return collectEntries(s.view.List(ctx, dir))
 }
 
 func collectEntries(list iter.Seq2[client.Info, error]) (map[string]*client.Info, error) {

@@ -33,7 +33,7 @@ type workload struct {
 
 var workloads = []workload{
 	registers, order, appends, follow, daemons, locks, claims, token, writeback, sqlite, git,
-	synced, markers, moved, mapped, stopped, unlinked, fullHome, overtaken, large,
+	synced, markers, moved, mapped, stopped, unlinked, fullHome, overtaken, large, beside,
 }
 
 const (

@@ -57,7 +57,12 @@ func useRegister(w *worker) {
 	cycle, second := int(tick/8), tick%8
 	goesOn := cycle%2 == 0 && machines[cycle/2%len(machines)] == w.Machine
 	writes := second == 0 || goesOn && second < 5
-	if !writes || !w.oneIn(3) {
+	w.access(r, name, writes && w.oneIn(3))
+}
+
+// access reads or writes a register by one of its names.
+func (w *worker) access(r register, name string, writes bool) {
+	if !writes {
 		w.do(event{Op: "read", Path: r.names[0]}, func(e *event) error {
 			text, err := readFile(name)
 			e.Value = valueOf(text)
@@ -91,7 +96,9 @@ func (w *worker) replaceFile(name, suffix, text string) error {
 	return w.settle(name)
 }
 
-func judgeRegisters(j *judge, record []event) {
+func judgeRegisters(j *judge, record []event) { judgeEachRegister(j, record, allRegisters) }
+
+func judgeEachRegister(j *judge, record []event, registers []register) {
 	// Under --stale a read may be old, but not older than the last save of its own machine.
 	lastSave := map[string]moment{}
 	for i, e := range record {
@@ -102,7 +109,7 @@ func judgeRegisters(j *judge, record []event) {
 		}
 	}
 	files := groupBy(record, byPath)
-	for _, r := range allRegisters {
+	for _, r := range registers {
 		events := files[r.names[0]]
 		reads := succeeded(events, "read")
 		for _, name := range r.names {
