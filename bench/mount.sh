@@ -386,6 +386,7 @@ part_far() {
 part_rival() {
   local SYSTEMS=default writer dir
   prepare_far
+  mkdir mnt/rival
   remount rival
   while [ ! -e rival.stop ]; do
     for dir in sixty/0 clone/src far-cache; do date +%N >"mnt/rival/default/$dir/.rival"; done
