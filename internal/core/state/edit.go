@@ -23,6 +23,8 @@ type editor struct {
 	records draftRegistry
 	linked  []format.Path // each name at which it rewrote a file that has or had several
 	account account
+	// following is set by ApplyWithin, which has only that directory, and no registry.
+	following *format.Path
 
 	wrote     bool
 	protected *format.Rule // the protected directory that it wrote in, if any

@@ -3,6 +3,9 @@ package state_test
 import (
 	"testing"
 
+	"pgregory.net/rapid"
+
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -59,4 +62,39 @@ func TestAHardLinkFillsItsNewName(t *testing.T) {
 	if !state.MayCreate(&link, fx.Path("new")) || state.MayCreate(&link, fx.Path("old")) {
 		t.Error("the wrong name is filled")
 	}
+}
+
+func TestFollowingAnUpdateGivesTheServersTree(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		dir := fx.Path("top/in")
+		names := []string{"top/in/f", "top/in/g", "top/in/a", "top/in/b", "top/in/a/f", "top/in/a/b", "top/in/b/f", "top/in/a/b/f"}
+		isClosed := rapid.Bool().Draw(t, "all names are inside")
+		if !isClosed {
+			names = append(names, "top/out")
+		}
+		w := newWorld(t)
+		w.expect(format.OK, w.update(1, mkdir("top"), mkdir("top/in"), mkdir("top/in/a"), mkdir("top/in/a/b"),
+			fx.Write("top/in/f", 1), fx.HardLink("top/in/f", "top/in/a/b/f")))
+		for i := range uint64(60) {
+			from, to := rapid.SampledFrom(names).Draw(t, "from"), rapid.SampledFrom(names).Draw(t, "to")
+			change := rapid.SampledFrom([]format.Change{
+				fx.HardLink(from, to), fx.Move(from, to), fx.Write(from, i+2), mkdir(from), fx.Do(format.SetAttr, from), fx.Do(format.RemoveTree, from),
+			}).Draw(t, "change")
+			placeholder := codec.Encode(&format.Entry{Kind: format.Dir})
+			cached := state.State{Files: merkle.Overlay(nil, dir, merkle.Older(w.Files, dir), placeholder), Policy: w.Policy}
+			o := w.update(1, fx.Do(format.Check, "top"), change)
+			o.Update.Time = int64(i)
+			o.Counter = w.Begin(new(merkle.Walk), &w.header, noHistory).Counter(new(merkle.Walk), 1) + 1
+			if w.epoch(o)[0].Status != format.OK {
+				continue
+			}
+			files, known := cached.ApplyWithin(&o.Structure, dir)
+			if isClosed && !known {
+				t.Fatal("it was not followed")
+			}
+			if known && merkle.Older(files, dir).Hash() != merkle.Older(w.Files, dir).Hash() {
+				t.Fatal("the trees differ")
+			}
+		}
+	})
 }

@@ -86,6 +86,9 @@ func (ed *editor) names(path format.Path, e *format.Entry) ([]name, format.Statu
 	if e.Names == 0 {
 		return []name{{location: ed.locate(path), path: path, entry: *e}}, format.OK
 	}
+	if ed.following != nil {
+		return searchNames(ed.root, *ed.following, e)
+	}
 	locations := ed.records.locations(ed.walk, e.ID)
 	if len(locations) != int(e.Names) {
 		return nil, format.Invalid
