@@ -135,16 +135,25 @@ func (s *spillFile) ReadAt(p []byte, off int64) (int, error) {
 	defer spillBuffers.Put(buffer)
 	for done := 0; done < len(p); {
 		at := off + int64(done)
+		into := buffer
+		isWhole := at%spillBlock == 0 && len(p)-done >= spillBlock
+		if isWhole {
+			into = (*[spillBlock]byte)(p[done:])
+		}
 		err := os.ErrClosed
 		s.mu.RLock()
 		if block, exists := s.blocks[at-at%spillBlock]; exists {
-			err = s.readBlock(buffer, block)
+			err = s.readBlock(into, block)
 		}
 		s.mu.RUnlock()
-		if err != nil {
+		switch {
+		case err != nil:
 			return 0, err
+		case isWhole:
+			done += spillBlock
+		default:
+			done += copy(p[done:], buffer[at%spillBlock:])
 		}
-		done += copy(p[done:], buffer[at%spillBlock:])
 	}
 	return len(p), nil
 }

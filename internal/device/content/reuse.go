@@ -30,6 +30,8 @@ type Base struct {
 	Uploads Uploads
 	// IsPurged, unless nil, reports the blocks that servers would not take again.
 	IsPurged func(format.Hash) bool
+	// IsStored, unless nil, asks whether the servers still have a large leaf that was made before.
+	IsStored func(context.Context, format.Hash) (bool, error)
 }
 
 // A BaseFunc is called at most once, and not for a file below MinReused.
@@ -107,8 +109,25 @@ func (s *leafEncrypter) lookUp(digest secret.Digest) *knownLeaf {
 	return known
 }
 
+// A sealedLeaf is one that is ready to be stored.
+type sealedLeaf struct {
+	Ref
+	block []byte
+	isNew bool // so its key is, and no server can have it
+}
+
+// store sends a leaf, unless the servers have it.
+func (s *leafEncrypter) store(ctx context.Context, put Putter, leaf sealedLeaf) error {
+	if !leaf.isNew && len(leaf.block) >= MinReused && s.IsStored != nil {
+		if stored, err := s.IsStored(ctx, leaf.Root); err != nil || stored {
+			return err
+		}
+	}
+	return put(ctx, leaf.Root, leaf.block)
+}
+
 // encrypt encrypts plain in place.
-func (s *leafEncrypter) encrypt(plain []byte) (Ref, []byte) {
+func (s *leafEncrypter) encrypt(plain []byte) sealedLeaf {
 	digest := s.Keys.Digest(plain)
 	known := s.lookUp(digest)
 	known.Lock()
@@ -126,7 +145,7 @@ func (s *leafEncrypter) encrypt(plain []byte) (Ref, []byte) {
 		}
 		if block, same := leaf.reproduce(plain); same {
 			leaf.Digest = digest
-			return leaf, block
+			return sealedLeaf{Ref: leaf, block: block}
 		}
 	}
 	leaf, block := encryptInPlace(plain)
@@ -135,7 +154,7 @@ func (s *leafEncrypter) encrypt(plain []byte) (Ref, []byte) {
 	if s.Uploads != nil {
 		s.Uploads.Add(leaf)
 	}
-	return leaf, block
+	return sealedLeaf{Ref: leaf, block: block, isNew: true}
 }
 
 // reproduce encrypts plain in place and returns the block, if r is a leaf that
@@ -181,4 +200,15 @@ func Matches(ctx context.Context, r io.Reader, root Ref, get Getter) (bool, erro
 	}
 	more, err := io.Copy(io.Discard, io.LimitReader(r, 1))
 	return more == 0 && err == nil, err
+}
+
+// A strictReader disguises its source's own io.ErrUnexpectedEOF, which would pass off a truncated stream as a short one.
+type strictReader struct{ io.Reader }
+
+func (s strictReader) Read(p []byte) (int, error) {
+	n, err := s.Reader.Read(p)
+	if err == io.ErrUnexpectedEOF {
+		err = errors.Join(err)
+	}
+	return n, err
 }

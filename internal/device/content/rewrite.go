@@ -37,8 +37,8 @@ func (w *Writer) Rewrite(ctx context.Context, base BaseFunc, old *Reader, e Edit
 	}
 	ref, err = w.build(ctx, base, func(ctx context.Context, b *builder) error {
 		hole := sync.OnceValues(func() (Ref, error) {
-			ref, block := b.encrypter.encrypt(make([]byte, maxLeaf))
-			return ref, w.put(ctx, ref.Root, block)
+			leaf := b.encrypter.encrypt(make([]byte, maxLeaf))
+			return leaf.Ref, b.encrypter.store(ctx, w.put, leaf)
 		})
 		var done int64 // the bytes before this have their leaves
 		catchUp := func(to int64) error {

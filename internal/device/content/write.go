@@ -3,17 +3,13 @@ package content
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"slices"
-	"sync"
 
-	"github.com/restic/chunker"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // writeWindow bounds the bytes that one Writer has cut but not yet stored.
@@ -53,15 +49,16 @@ func (w *Writer) Write(ctx context.Context, base BaseFunc, r io.Reader) (ref Ref
 		})
 		return ref, nil, err
 	}
-	seal := encryptInPlace
 	if len(head) >= MinReused {
 		sealer, err := newLeafEncrypter(ctx, base)
 		if err != nil {
 			return Ref{}, nil, err
 		}
-		seal = sealer.encrypt
+		leaf := sealer.encrypt(head)
+		w.note(leaf.Root)
+		return leaf.Ref, nil, sealer.store(ctx, w.put, leaf)
 	}
-	ref, block := seal(head)
+	ref, block := encryptInPlace(head)
 	if ref.Size <= Small {
 		return ref, block, nil
 	}
@@ -79,20 +76,6 @@ func readHead(r io.Reader) ([]byte, error) {
 	_, err := head.ReadFrom(io.LimitReader(r, minLeaf+1))
 	return head.Bytes(), err
 }
-
-// The chunker takes io.ErrUnexpectedEOF for the end, which would pass off a
-// truncated stream as whole. A strictReader disguises that error.
-type strictReader struct{ io.Reader }
-
-func (s strictReader) Read(p []byte) (int, error) {
-	n, err := s.Reader.Read(p)
-	if err == io.ErrUnexpectedEOF {
-		err = errors.Join(err)
-	}
-	return n, err
-}
-
-var leafBuffers = sync.Pool{New: func() any { return new([maxLeaf]byte) }}
 
 // A builder takes the leaves of one file, in order. It encrypts and stores each
 // in a goroutine of its own, and builds the indexes in another.
@@ -125,21 +108,31 @@ func (w *Writer) build(ctx context.Context, base BaseFunc, feed func(context.Con
 }
 
 func (b *builder) addBytes(ctx context.Context, r io.Reader) error {
-	return b.cut(ctx, b.encrypter.Keys, r, func(plain []byte) error {
-		size := int64(len(plain))
+	leaves := newCutter(b.encrypter.Keys, r)
+	for {
+		plain, err := leaves.next(ctx)
+		if err != nil {
+			return err
+		}
+		size := int64(plain.size)
+		if size == 0 {
+			plain.release()
+			return nil
+		}
 		if err := b.window.Acquire(ctx, size); err != nil {
 			return err
 		}
-		plain = append(make([]byte, 0, size+secret.BlockOverhead), plain...)
 		sealed := make(chan Ref, 1)
 		b.work.Go(func() error {
 			defer b.window.Release(size)
-			ref, block := b.encrypter.encrypt(plain)
-			sealed <- ref
-			return b.put(ctx, ref.Root, block)
+			leaf := b.encrypter.encrypt(plain.take())
+			sealed <- leaf.Ref
+			return b.encrypter.store(ctx, b.put, leaf)
 		})
-		return b.add(ctx, sealed)
-	})
+		if err := b.add(ctx, sealed); err != nil {
+			return err
+		}
+	}
 }
 
 // addStored adds a leaf that the servers have already.
@@ -156,27 +149,6 @@ func (b *builder) add(ctx context.Context, sealed chan Ref) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// cut calls leaf with each piece of r, in a buffer that it then reuses.
-func (w *Writer) cut(ctx context.Context, g *secret.KeySet, r io.Reader, leaf func([]byte) error) error {
-	buffer := leafBuffers.Get().(*[maxLeaf]byte)
-	defer leafBuffers.Put(buffer)
-	cutter := chunker.NewWithBoundaries(strictReader{r}, g.Polynomial(), minLeaf, maxLeaf)
-	cutter.SetAverageBits(averageBits)
-	for ctx.Err() == nil {
-		chunk, err := cutter.Next(buffer[:])
-		if err == io.EOF {
-			return nil
-		}
-		if err == nil {
-			err = leaf(chunk.Data)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
 }
 
 // buildIndexes keeps one unfinished index for each level, and returns the root.
