@@ -399,7 +399,7 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 		defer f.mu.Unlock()
 		apply(&n.info, attr, now)
 		n.info.Epoch = max(n.info.Epoch, saved.epoch)
-		n.changed = f.next()
+		f.noteOwnChange(n)
 		return nil
 	})
 }

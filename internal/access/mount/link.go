@@ -156,7 +156,7 @@ func (f *fileSystem) link(ctx context.Context, n, dir *node, name string, out *f
 	n.addName(dir, name)
 	n.info.Links = names + 1
 	n.info.ChangeTime = time.Now()
-	n.changed = f.next()
+	f.noteOwnChange(n)
 	n.introduce(out)
 	f.kernelNames.set(alias{dir, name}, n)
 	return nil

@@ -332,7 +332,7 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		f.kernelNames.set(alias{r.from, r.oldName}, nil)
 		n.info.ChangeTime = now
 		n.info.Epoch = max(n.info.Epoch, epoch)
-		n.changed = f.next()
+		f.noteOwnChange(n)
 		return nil
 	})
 }
