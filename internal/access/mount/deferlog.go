@@ -67,6 +67,35 @@ func entryAbout(kind uint8, tickets []*ticket) *logEntry {
 type deferLog struct {
 	file *os.File
 	size int64
+	framer
+}
+
+// A framer makes frames that are each a whole gob stream. Describing the types
+// takes longer than encoding an entry, so it does that only once.
+type framer struct {
+	encoder *gob.Encoder
+	buffer  bytes.Buffer
+	start   int // of an entry, after the header and the types
+}
+
+// frame returns bytes that are good until its next call.
+func (f *framer) frame(e *logEntry) ([]byte, error) {
+	if f.encoder == nil {
+		f.encoder = gob.NewEncoder(&f.buffer)
+		f.buffer.Write(make([]byte, frameHeader))
+		_ = f.encoder.Encode(new(logEntry)) // If this fails, so does the entry below.
+		withTypes := f.buffer.Len()
+		_ = f.encoder.Encode(new(logEntry))
+		f.start = withTypes - (f.buffer.Len() - withTypes)
+	}
+	f.buffer.Truncate(f.start)
+	if err := f.encoder.Encode(e); err != nil {
+		return nil, err
+	}
+	frame := f.buffer.Bytes()
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
+	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeader:], castagnoli))
+	return frame, nil
 }
 
 // A backlog is what a log has left unsettled.
@@ -140,13 +169,10 @@ func (l *deferLog) append(e *logEntry) error {
 	if l == nil {
 		return nil
 	}
-	buffer := bytes.NewBuffer(make([]byte, frameHeader))
-	if err := gob.NewEncoder(buffer).Encode(e); err != nil {
+	frame, err := l.frame(e)
+	if err != nil {
 		return err
 	}
-	frame := buffer.Bytes()
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
-	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeader:], castagnoli))
 	if _, err := l.file.WriteAt(frame, l.size); err != nil {
 		return errors.Join(err, l.file.Truncate(l.size))
 	}

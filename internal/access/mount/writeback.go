@@ -77,6 +77,9 @@ func (f *fileSystem) deferChange(ctx context.Context, t *ticket, check plan) boo
 
 // noteMaker records whose fsync must report it if t is not saved.
 func (f *fileSystem) noteMaker(t *ticket, thread uint32) {
+	if thread == 0 {
+		return
+	}
 	if process := f.processOf(thread); process != 0 {
 		t.processes = appendNew(t.processes, process)
 	}
