@@ -8,7 +8,8 @@ import (
 )
 
 // These reads are for a caller, such as a mount, that goes through a tree one name at a time. They are fresh, but
-// ask for a lease at once, and fetch whole subtrees under it. A directory's Tree may be unknown or old.
+// ask for a lease at once, and fetch whole subtrees under it. A directory's Tree may be unknown or old. Changes that this client
+// sends under an exclusive lease show in them only once their update has returned, so whoever defers those must remember them.
 
 // Visit is [Client.Probe] for a caller that walks a tree. A directory's Tree may be old.
 func (c *Client) Visit(ctx context.Context, at string, fetch bool) (Info, error) {

@@ -66,7 +66,7 @@ func (ls *leaser) lookUpLeased(q *format.Query) (reading *ReadResult, more []for
 	if !h.current {
 		return nil, h.queriesAbove(q.Path)
 	}
-	if !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, true) {
+	if !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, wholeTree) {
 		return nil, nil
 	}
 	if len(q.Path) == 0 { // the root's link count is in the registry, which is not cached
@@ -273,7 +273,10 @@ func (d *Device) CachedDir(path format.Path) *ReadResult {
 	now := elapsed.Now()
 	for _, h := range d.holder.holds {
 		related := path.Within(h.Path) || h.Path.Within(path)
-		if !related || !h.serving(now) || !d.gate.isSecured(h.changed, d.config.SealAlways) || !d.gate.isOpen() || d.leaser.mayBeChanging(h, path, false) {
+		if !related || !h.serving(now) || !d.gate.isOpen() {
+			continue
+		}
+		if !d.gate.isSecured(h.changedFor(path, ownNames), d.config.SealAlways) || d.leaser.mayBeChanging(h, path, ownEntry) {
 			continue
 		}
 		if reading := d.leaser.cachedDir(h, path); reading != nil {

@@ -58,7 +58,7 @@ func (ls *leaser) readWalking(ctx context.Context, r ReadRequest) (*ReadResult, 
 	}
 	if reading != nil {
 		ls.leasedReads.Add(1)
-		return reading, ls.gate.finishAt(ctx, h.changed)
+		return reading, ls.gate.finishAt(ctx, h.changedForWalker(q, &reading.Found[0].Entry))
 	}
 	if h == nil {
 		ls.mu.Unlock()
@@ -80,7 +80,7 @@ func (ls *leaser) answerWalker(queries []format.Query) (*ReadResult, *Hold) {
 		h.used = now
 	}
 	isRoot := len(q.Path) == 0 // Its link count is in the registry, which is not cached.
-	if isRoot || !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, true) {
+	if isRoot || !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, ownNames) {
 		return nil, nil
 	}
 	if !h.current || len(h.ancestors) < len(h.Path)-1 {
@@ -90,7 +90,7 @@ func (ls *leaser) answerWalker(queries []format.Query) (*ReadResult, *Hold) {
 	if reading == nil {
 		return nil, h
 	}
-	if ls.mayBeChangingByLink(&reading.Found[0].Entry) {
+	if found := &reading.Found[0].Entry; showsLinks(q, found) && ls.mayBeChangingByLink(found) {
 		return nil, nil
 	}
 	if h.isPartial() && !state.CoversPartially(h.files, h.cutoff, q, &reading.Found[0]) {

@@ -288,13 +288,15 @@ func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) (*node,
 // that still has its name and mode. It says nothing of the times, which is enough
 // for a walk, as the kernel keeps no attributes. The caller is inside the gate.
 func (f *fileSystem) leaseConfirms(n *node) bool {
-	if n == nil || f.snapshot != nil || !f.queue.isEmpty() {
+	if n == nil || f.snapshot.usable() {
 		return false
 	}
-	known := f.infoOf(n)
-	if !known.IsDir() {
+	f.mu.Lock()
+	known, at, fromView := n.info, n.path(), n.fromView
+	f.mu.Unlock()
+	if !known.IsDir() || fromView || f.queue.decides(at) {
 		return false
 	}
-	found, ok := f.client.Ancestor(f.pathOf(n))
+	found, ok := f.client.Ancestor(at)
 	return ok && found.ID == known.ID && found.Version == known.Version
 }

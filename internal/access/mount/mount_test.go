@@ -66,7 +66,7 @@ func TestMain(m *testing.M) {
 }
 
 // runJob serves a mount until its input ends. At the start, and for each line of
-// input, it prints how many bytes it has sent and received.
+// input, it prints its costs.
 func runJob(ctx context.Context, text string) error {
 	var j job
 	if err := json.Unmarshal([]byte(text), &j); err != nil {
@@ -86,15 +86,20 @@ func runJob(ctx context.Context, text string) error {
 	}
 	for input, more := bufio.NewScanner(os.Stdin), true; more; more = input.Scan() {
 		sent, received, _ := c.Traffic()
-		fmt.Println(sent, received)
+		reads, _, _ := c.Stats().Read.Read()
+		updates, _, _ := c.Stats().Save.Read()
+		fmt.Println(sent, received, reads, updates)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	return errors.Join(m.Close(ctx), c.Close(ctx))
 }
 
-// mountMetered mounts as a user until the test ends.
-func mountMetered(t *testing.T, c *inproc.Cluster, user string, o mount.Options) (dir string, traffic func() (sent, received int)) {
+// costs are the bytes that a mount has moved, its reads that needed a server, and its updates.
+type costs struct{ sent, received, reads, updates int }
+
+// mountCounted mounts as a user until the test ends.
+func mountCounted(t *testing.T, c *inproc.Cluster, user string, o mount.Options) (dir string, soFar func() costs) {
 	t.Helper()
 	c.CloseClient(user)
 	dir = publicDir(t)
@@ -106,15 +111,24 @@ func mountMetered(t *testing.T, c *inproc.Cluster, user string, o mount.Options)
 	out, errOut := cmd.StdoutPipe()
 	check(t, errors.Join(errText, errIn, errOut, cmd.Start()))
 	t.Cleanup(func() { check(t, errors.Join(in.Close(), cmd.Wait())) })
-	read := func() (sent, received int) {
-		_, err := fmt.Fscanln(out, &sent, &received)
+	read := func() (c costs) {
+		_, err := fmt.Fscanln(out, &c.sent, &c.received, &c.reads, &c.updates)
 		check(t, err)
-		return sent, received
+		return c
 	}
 	read()
-	return dir, func() (int, int) {
+	return dir, func() costs {
 		fmt.Fprintln(in)
 		return read()
+	}
+}
+
+func mountMetered(t *testing.T, c *inproc.Cluster, user string, o mount.Options) (dir string, traffic func() (sent, received int)) {
+	t.Helper()
+	dir, soFar := mountCounted(t, c, user, o)
+	return dir, func() (int, int) {
+		c := soFar()
+		return c.sent, c.received
 	}
 }
 

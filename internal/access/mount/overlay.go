@@ -102,6 +102,17 @@ func (q *queue) unsavedContent(tree [32]byte) *client.Content {
 	return nil
 }
 
+// decides reports whether the queued changes say what is at a path.
+func (q *queue) decides(at string) bool {
+	if q == nil {
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	_, known, _ := q.overlay.find(at)
+	return known
+}
+
 // withOverlay is a source that shows the queued changes on top of the saved tree.
 // It asks for that tree only after it has looked at the overlay, so that it
 // cannot miss a change which is saved in between.
@@ -124,23 +135,13 @@ func (s withOverlay) look(ctx context.Context, do func(*overlay)) error {
 
 func (s withOverlay) stat(ctx context.Context, at string, fetch bool) (client.Info, error) {
 	var info client.Info
-	var known, busy bool
+	var known bool
 	var refusal error
-	err := s.look(ctx, func(o *overlay) {
-		info, known, refusal = o.find(at)
-		busy = o.entries != nil
-	})
-	if err != nil {
+	if err := s.look(ctx, func(o *overlay) { info, known, refusal = o.find(at) }); err != nil {
 		return client.Info{}, err
 	}
 	if known {
 		return info, refusal
-	}
-	if c := s.queue.client; busy && c.Owned(at) != nil {
-		// A directory's hash is not known while a change below it is on its way, and nothing here needs it.
-		if dir, ok := c.Ancestor(at); ok {
-			return dir, nil
-		}
 	}
 	return s.saved().stat(ctx, at, fetch)
 }
@@ -150,10 +151,17 @@ func (s withOverlay) statIn(ctx context.Context, at string, fetch bool) (dir, in
 	if err := s.look(ctx, func(o *overlay) { _, known, _ = o.find(at) }); err != nil {
 		return dir, info, err
 	}
-	if known || s.queue.client.Owned(at) != nil {
-		return statApart(ctx, s, at, fetch) // The lease keeps the directory in place.
+	if !known {
+		return s.saved().statIn(ctx, at, fetch)
 	}
-	return s.saved().statIn(ctx, at, fetch)
+	// The lease keeps the directory in place, even one that is above it.
+	if above := path.Dir(at); above != "/" && !s.queue.decides(above) {
+		if dir, ok := s.queue.client.Ancestor(above); ok {
+			info, err = s.stat(ctx, at, fetch)
+			return dir, info, err
+		}
+	}
+	return statApart(ctx, s, at, fetch)
 }
 
 func (s withOverlay) list(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
