@@ -17,7 +17,6 @@ func (u user) visit(path string) client.Info {
 }
 
 func TestAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
-	t.Parallel()
 	_, alice, bob := start(t, 1)
 	paths := bob.fill("/tree", 40, 30)
 	bob.apply(bob.file("/tree/top", "1"))
@@ -40,7 +39,6 @@ func TestAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
 }
 
 func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
-	t.Parallel()
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/old", "1"), alice.file("/d/log", ""))
 	round := 0
@@ -72,5 +70,30 @@ func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
 	alice.apply(alice.file("/d/old", "22"))
 	if lease.Remaining() > 0 || bob.visit("/d/old").Size != 2 {
 		t.Fatal("a save of a covered file did not end the lease")
+	}
+}
+
+func TestTheNextClientOnAHomeFetchesOnlyWhatHasChanged(t *testing.T) {
+	cluster, _, bob := start(t, 1)
+	paths := bob.fill("/tree", 20, 150)
+	bob.apply(bob.file("/tree/top", "1"))
+	walk := func() (received int64) {
+		bob.until("a lease serves", func() bool { return bob.visit("/tree/top").Lease != nil })
+		_, received = bob.traffic(func() {
+			for _, path := range paths {
+				bob.visit(path)
+			}
+		})
+		return received
+	}
+	first := walk()
+	cluster.CloseClient("bob")
+	bob = as(t, cluster, "bob")
+	bob.apply(bob.file(paths[0], "new"))
+	if again := walk(); again > first/3 {
+		t.Errorf("the walk took %d bytes at first, and %d the second time", first, again)
+	}
+	if size := bob.visit(paths[0]).Size; size != 3 {
+		t.Errorf("a file that was saved in between has %d bytes", size)
 	}
 }
