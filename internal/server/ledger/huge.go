@@ -16,7 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 )
 
-// An old directory of more than maxListed bytes is never in memory as a whole. Its leaves are
+// An old directory of more than hugeDirBytes is never in memory as a whole. Its leaves are
 // hashed as its pages go by, for one range of tags at a time, on several cores. Each part of its outline says where
 // its items are, so that opening it reads only their pages.
 
@@ -27,6 +27,8 @@ const (
 	maxPassDepth = 16
 	// A goroutine takes this many bytes of pages, or at least this many leaves.
 	hashedAtOnce, outlinedAtOnce = 1 << 20, 1 << 16
+	// An outline takes about outlineLeafBytes for each leaf. Few views with a heavy one are kept.
+	outlineLeafBytes, heavyOutline = 16, 100_000
 	// keptParts is enough for one epoch.
 	keptParts = epochWeight
 )
@@ -38,9 +40,6 @@ type hugeDir struct {
 	checkpoint uint64
 	undo       [][]byte // the first pages, which lie over the layers at the checkpoint
 	stored     [][]byte // the keys of the others, in the order of eachPage
-
-	mu    sync.Mutex
-	parts map[itemPlace][]dirItem // those that were read last, by their first places
 }
 
 // An itemPlace is an index into the pages of a hugeDir, and an offset in that page.
@@ -77,8 +76,14 @@ func (o *oldDirs) openHuge(stub *merkle.Node, dir format.Stamp) error {
 	if whole.branch.Hash() != stub.Hash() {
 		return o.explain(fmt.Errorf("directory %d does not match its hash", dir))
 	}
-	o.isHuge.Store(true)
-	o.outlines.put(dir, whole.branch, whole.leaves, maxOutlined)
+	weight := whole.leaves
+	for _, page := range d.undo {
+		weight += len(page) / outlineLeafBytes
+	}
+	if weight > heavyOutline || o.options.hugeDirBytes > 0 {
+		o.isHuge.Store(true)
+	}
+	o.outlines.put(dir, whole.branch, weight, maxOutlined)
 	stub.Become(whole.branch)
 	return nil
 }
@@ -270,7 +275,7 @@ func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) (err error
 		return p.open(stub, p.dir, nil, depth)
 	}
 	p.mu.Lock()
-	items := p.parts[p.places[0]]
+	items := p.parts[&p.places[0]]
 	p.mu.Unlock()
 	if items == nil {
 		if items, err = p.read(); err != nil {
@@ -285,9 +290,9 @@ func (p hugePart) keep(items []dirItem) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.parts == nil || len(p.parts) >= keptParts {
-		p.parts = map[itemPlace][]dirItem{}
+		p.parts = map[*itemPlace][]dirItem{}
 	}
-	p.parts[p.places[0]] = items
+	p.parts[&p.places[0]] = items
 }
 
 func (p hugePart) read() ([]dirItem, error) {

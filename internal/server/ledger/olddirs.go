@@ -17,9 +17,10 @@ import (
 // passes thousands of the largest. So only their outlines stay in memory: the
 // upper branches, with stubs for small parts that are read again when needed.
 const (
-	partLeaves  = 48
-	maxOutlined = 8_000_000 // leaves that one checkpoint's outlines stand for
-	maxListed   = 16 << 20  // bytes in the listings that it read last
+	partLeaves   = 48
+	maxOutlined  = 8_000_000 // leaves that one checkpoint's outlines stand for
+	maxListed    = 16 << 20  // bytes in the listings that it read last
+	hugeDirBytes = 256 << 10 // more is not read again for each part: see huge.go
 )
 
 // oldDirs is the source of directories as they were at a size.
@@ -31,8 +32,11 @@ type oldDirs struct {
 	opening  sync.Mutex
 	outlines boundedMap[*merkle.Node]
 	listings boundedMap[[]dirItem]
-	// isHuge says that it has outlined a directory of more than maxListed: see huge.go.
+	// isHuge says that it has outlined a directory that weighs more than heavyOutline.
 	isHuge atomic.Bool
+
+	mu    sync.Mutex
+	parts map[*itemPlace][]dirItem // those of huge directories that were read last, by their first places
 }
 
 // boundedMap map is emptied when its values weigh too much. None counts for more than
@@ -72,7 +76,7 @@ func (o *oldDirs) items(dir format.Stamp) ([]dirItem, error) {
 	}
 	var s listing
 	err := o.reading(func(r *rewind) (err error) {
-		s, err = o.readDirUpTo(dir, r.checkpoint, cmp.Or(o.options.hugeDirBytes, maxListed))
+		s, err = o.readDirUpTo(dir, r.checkpoint, cmp.Or(o.options.hugeDirBytes, hugeDirBytes))
 		if err != nil || !o.isRewound {
 			return err
 		}
