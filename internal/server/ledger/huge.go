@@ -27,10 +27,10 @@ const (
 	maxPassDepth = 16
 	// A goroutine takes this many bytes of pages, or at least this many leaves.
 	hashedAtOnce, outlinedAtOnce = 1 << 20, 1 << 16
-	// An outline takes about outlineLeafBytes for each leaf. Few views with a heavy one are kept.
-	outlineLeafBytes, heavyOutline = 16, 100_000
-	// keptParts is enough for one epoch.
-	keptParts = epochWeight
+	// An outline takes about outlineLeafBytes for each leaf.
+	outlineLeafBytes = 16
+	// keptPartBytes is enough for the parts that one epoch looks at.
+	keptPartBytes = 16 << 20
 )
 
 // A hugeDir is such a directory.
@@ -40,6 +40,7 @@ type hugeDir struct {
 	checkpoint uint64
 	undo       [][]byte // the first pages, which lie over the layers at the checkpoint
 	stored     [][]byte // the keys of the others, in the order of eachPage
+	bytes      int      // in all of them
 }
 
 // An itemPlace is an index into the pages of a hugeDir, and an offset in that page.
@@ -80,10 +81,9 @@ func (o *oldDirs) openHuge(stub *merkle.Node, dir format.Stamp) error {
 	for _, page := range d.undo {
 		weight += len(page) / outlineLeafBytes
 	}
-	if weight > heavyOutline || o.options.hugeDirBytes > 0 {
-		o.isHuge.Store(true)
-	}
 	o.outlines.put(dir, whole.branch, weight, maxOutlined)
+	o.outlinedBytes += d.bytes
+	o.isHuge.Store(o.outlinedBytes > cmp.Or(o.options.hugeDirBytes, maxListed))
 	stub.Become(whole.branch)
 	return nil
 }
@@ -203,14 +203,16 @@ func (p *pass) run(d *hugeDir) error {
 	add := func(page []byte) {
 		waiting = append(waiting, page)
 		size += len(page)
+		d.bytes += len(page)
 		if size >= hashedAtOnce {
 			start()
 		}
 	}
+	d.stored = nil
+	d.bytes = 0
 	for _, page := range d.undo {
 		add(page)
 	}
-	d.stored = nil
 	err := d.eachPage(d.dir, d.checkpoint, func(_ layer, k, page []byte) error {
 		d.stored = append(d.stored, bytes.Clone(k))
 		add(bytes.Clone(page))
@@ -289,10 +291,14 @@ func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) (err error
 func (p hugePart) keep(items []dirItem) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.parts == nil || len(p.parts) >= keptParts {
+	if p.parts == nil || p.partBytes > keptPartBytes {
+		p.partBytes = 0
 		p.parts = map[*itemPlace][]dirItem{}
 	}
 	p.parts[&p.places[0]] = items
+	for _, i := range items {
+		p.partBytes += itemBytes(i.record)
+	}
 }
 
 func (p hugePart) read() ([]dirItem, error) {

@@ -32,11 +32,13 @@ type oldDirs struct {
 	opening  sync.Mutex
 	outlines boundedMap[*merkle.Node]
 	listings boundedMap[[]dirItem]
-	// isHuge says that it has outlined a directory that weighs more than heavyOutline.
-	isHuge atomic.Bool
+	// isHuge says that it has outlined huge directories of more than maxListed bytes in all.
+	isHuge        atomic.Bool
+	outlinedBytes int
 
-	mu    sync.Mutex
-	parts map[*itemPlace][]dirItem // those of huge directories that were read last, by their first places
+	mu        sync.Mutex
+	parts     map[*itemPlace][]dirItem // those of huge directories that were read last, by their first places
+	partBytes int
 }
 
 // boundedMap map is emptied when its values weigh too much. None counts for more than
