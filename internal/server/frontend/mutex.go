@@ -9,11 +9,14 @@ import "sync"
 // all of them wait for must not queue behind them, or the node would apply more slowly the busier it is.
 type wakingMutex struct {
 	sync.Mutex
-	queue sync.Mutex // is held while Lock waits, so only one of its callers competes with those of lockFirst
+	queue sync.Mutex // is held while Lock waits, so only one of its callers can be ahead of one of lockFirst
 	woken []*session
 }
 
 func (l *wakingMutex) Lock() {
+	if l.TryLock() { // or all would wait whenever the first in the queue has no CPU
+		return
+	}
 	l.queue.Lock()
 	defer l.queue.Unlock()
 	l.Mutex.Lock()

@@ -1,16 +1,30 @@
 package frontend
 
-import "testing"
+import (
+	"runtime"
+	"sync"
+	"testing"
+)
 
-// It hangs if an epoch or a vouch joins the queue.
-func TestEpochsAndVouchesPassTheSessionsThatQueue(t *testing.T) {
-	c := newBusyScene(t, 0)
-	c.mu.queue.Lock() // by a session that is yet to get a CPU
-	defer c.mu.queue.Unlock()
-	c.read(3)
-	c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(0, c.tip.Size()), ActiveMs: 1e6})
-	c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(1, c.tip.Size()), ActiveMs: 1e6})
-	if c.vouched.Size != c.tip.Size() {
-		t.Errorf("%d epochs of %d are vouched for", c.vouched.Size, c.tip.Size())
+// It hangs if lockFirst joins the queue, or if Lock does while the mutex is free.
+func TestASessionThatGetsNoCPUHoldsUpNoEpoch(t *testing.T) {
+	var mu wakingMutex
+	mu.queue.Lock() // by that session
+	defer mu.queue.Unlock()
+	applied := 0
+	for epoch := range 100 {
+		var applying sync.WaitGroup
+		mu.Lock()
+		applying.Go(func() {
+			mu.lockFirst()
+			defer mu.Unlock()
+			applied++
+		})
+		runtime.Gosched()
+		if applied != epoch {
+			t.Error("an epoch was applied while a session held the mutex")
+		}
+		mu.Unlock()
+		applying.Wait()
 	}
 }
