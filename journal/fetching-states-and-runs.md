@@ -71,7 +71,7 @@ The code did not shrink. About 1,600 lines went, and about 3,000 came, where the
 
 ## History in three copies, on top of this
 
-Not built. The aim is 2.5 KB an update on all of 40 nodes, not 34 KB, and no further change to the ledger's layout.
+Not built: [another design](history-in-three-copies.md) was. The aim is 2.5 KB an update on all of 40 nodes, not 34 KB, and no further change to the ledger's layout.
 
 1. **Shares.** Cut the history into runs at fixed multiples of epochs, say 2^16, so that all nodes name the same runs. A run is cold once it is an hour old. Its owners are the first three nodes of the ranking that blocks use,
    by the run's subtree hash, in different zones. A run is its epochs and the state at its start. That state is stored as a fetched one is today: full layers only for directories that differ from the layers below.
