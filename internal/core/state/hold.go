@@ -226,7 +226,7 @@ func (e *EpochBuilder) acquire(s *format.Structure, b budget) format.Status {
 	if t.Kind.IsLock() {
 		e.setLock(&h, format.Lock{HoldID: id, Ranges: t.Ranges})
 	} else {
-		e.indexLease(&h, id, leaseLeaf(id), format.NewStamp(s.Device, s.Counter, 0))
+		e.indexLease(&h, id, leaseLeaf(id, t.Cutoff), format.NewStamp(s.Device, s.Counter, 0))
 	}
 	if isNew {
 		e.setRecord(e.walk, holdTag(id), &h)
@@ -292,7 +292,7 @@ func (s *State) newHold(w *merkle.Walk, by *format.Structure, t *format.Acquire)
 		return h, format.OK
 	case entry.Kind != format.Dir:
 		return h, format.NotDir
-	case !s.Policy.Leasable(t.Path):
+	case !s.Policy.Leasable(t.Path), t.Cutoff != 0 && !s.Policy.HasPartialLeases():
 		return h, format.Invalid
 	}
 	h.path = t.Path
