@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,7 +12,10 @@ import (
 // A node on a slow machine sends its clients away. It measures how long it goes without the processor,
 // and how long its items take from proposing to applying, which covers its links, its relay and its disk.
 // It is slow if either is far worse than on the median node. So when the leader or the whole
-// cluster is slow, nobody moves. Safety depends on none of this.
+// cluster is slow, nobody moves.
+//
+// Load makes nodes slow too, one after another, and clients that move add to it. So they move only while the
+// median node has room, and while at most a third of the nodes have lately been slow. Safety depends on none of this.
 const (
 	latencyWindow = 150 * time.Millisecond
 	// A window is slow if a figure is over twice the median, plus slowMargin.
@@ -22,6 +26,12 @@ const (
 	slowFor = 5 * time.Second
 	// evacuateAtOnce is how many clients a slow node sends away for each tickEvery that has passed.
 	evacuateAtOnce = 16
+	// The median node has room if its items take at most roomMargin longer than at best.
+	// That best rises by bestRise in each window, as the leader may now be further away.
+	roomMargin = 50 * time.Millisecond
+	bestRise   = 50 * time.Microsecond
+	// A node counts for this long as having lately been slow.
+	slowLately = 15 * time.Second
 )
 
 // A LatencyMsg is a node's mean waits in its last window.
@@ -29,12 +39,14 @@ type LatencyMsg struct {
 	Node        format.NodeID
 	StallMicros uint32
 	ItemMicros  uint32 // 0 if it had no items
+	Slow        bool   // it finds itself so, whether or not its clients move
 }
 
 func (l *LatencyMsg) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Node)
 	codec.Uint(c, &l.StallMicros)
 	codec.Uint(c, &l.ItemMicros)
+	c.Bool(&l.Slow)
 }
 
 // health is how a node's waits compare with the others'. The front's mutex guards it.
@@ -43,14 +55,15 @@ type health struct {
 	itemTook              time.Duration // the longest of those that were ordered since the last tick
 	stalls, items         timeAverage
 
-	peers     map[format.NodeID]peerLatency
-	strikes   int
-	slowUntil time.Time
+	peers      map[format.NodeID]peerLatency
+	strikes    int
+	slowUntil  time.Time
+	bestMedian time.Duration // of the others' items
 }
 
 type peerLatency struct {
 	LatencyMsg
-	at time.Time
+	at, slowAt time.Time
 }
 
 // A timeAverage weighs each wait by the time that it stands for, as a stalled node takes few samples.
@@ -75,15 +88,23 @@ func (f *Frontend) ReceiveLatency(l LatencyMsg) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if int(l.Node) < len(f.tip.State.Policy.Nodes) {
-		f.health.peers[l.Node] = peerLatency{l, time.Now()}
+		f.health.hear(l, time.Now())
 	}
+}
+
+func (h *health) hear(l LatencyMsg, now time.Time) {
+	p := peerLatency{l, now, h.peers[l.Node].slowAt}
+	if l.Slow {
+		p.slowAt = now
+	}
+	h.peers[l.Node] = p
 }
 
 // checkHealth is called at every tick.
 func (f *Frontend) checkHealth(status LogStatus, now time.Time) {
 	h := &f.health
 	if !status.Ready || h.lastTick.IsZero() {
-		*h = health{lastTick: now, windowBegan: now, peers: h.peers, strikes: h.strikes, slowUntil: h.slowUntil}
+		*h = health{lastTick: now, windowBegan: now, peers: h.peers, strikes: h.strikes, slowUntil: h.slowUntil, bestMedian: h.bestMedian}
 		return
 	}
 	elapsed := max(now.Sub(h.lastTick), 0)
@@ -107,10 +128,14 @@ func (f *Frontend) checkHealth(status LogStatus, now time.Time) {
 func (f *Frontend) endLatencyWindow(now time.Time) {
 	h := &f.health
 	h.windowBegan = now
-	own := LatencyMsg{f.Self, h.stalls.takeMicros(), h.items.takeMicros()}
+	own := LatencyMsg{f.Self, h.stalls.takeMicros(), h.items.takeMicros(), h.strikes == slowStrikes}
 	f.Broadcast(PeerMsg{Latency: &own, Urgent: func(format.NodeID) bool { return false }})
 	var stalls, items []uint32
+	latelySlow := 0
 	for _, p := range h.peers {
+		if now.Sub(p.slowAt) < slowLately {
+			latelySlow++
+		}
 		if now.Sub(p.at) > 3*latencyWindow {
 			continue
 		}
@@ -119,12 +144,14 @@ func (f *Frontend) endLatencyWindow(now time.Time) {
 			items = append(items, p.ItemMicros)
 		}
 	}
+	othersHaveRoom := h.noteMedian(median(items))
 	if !isFarWorse(own.StallMicros, stalls) && !isFarWorse(own.ItemMicros, items) {
 		h.strikes = max(h.strikes-1, 0)
 		return
 	}
 	h.strikes = min(h.strikes+2, slowStrikes)
-	if h.strikes < slowStrikes {
+	areFew := latelySlow <= (len(f.tip.State.Policy.Nodes)-1)/3
+	if h.strikes < slowStrikes || !othersHaveRoom || !areFew {
 		return
 	}
 	if now.After(h.slowUntil) {
@@ -134,10 +161,25 @@ func (f *Frontend) endLatencyWindow(now time.Time) {
 	h.slowUntil = now.Add(slowFor)
 }
 
+// noteMedian takes the time of the median node's items, and reports whether that node has room.
+func (h *health) noteMedian(took time.Duration) bool {
+	if took > 0 {
+		h.bestMedian = min(cmp.Or(h.bestMedian, took)+bestRise, took)
+	}
+	return took <= h.bestMedian+roomMargin
+}
+
+func median(micros []uint32) time.Duration {
+	if len(micros) == 0 {
+		return 0
+	}
+	slices.Sort(micros)
+	return time.Duration(micros[len(micros)/2]) * time.Microsecond
+}
+
 // isFarWorse compares a figure with the median of the other nodes', if at least two have one.
 func isFarWorse(micros uint32, others []uint32) bool {
-	slices.Sort(others)
-	return len(others) >= 2 && int64(micros) > 2*int64(others[len(others)/2])+slowMargin.Microseconds()
+	return len(others) >= 2 && time.Duration(micros)*time.Microsecond > 2*median(others)+slowMargin
 }
 
 // evacuate sends away even new clients and vouchers, but not one that has come back, nor one that lags.

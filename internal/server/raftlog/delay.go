@@ -1,14 +1,15 @@
 package raftlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 // Every operation waits for the leader. So each voter measures the delay that it would add as the
 // leader, and tells the others. The leader hands over if its best recent window was much worse than
-// another voter's worst. So one stall moves nothing, and a cluster that is slow everywhere keeps
-// its leader. Safety depends on none of this.
+// the median voter's worst. So one stall moves nothing, and a cluster that is slow or busy everywhere
+// keeps its leader. Safety depends on none of this.
 //
 // Windows go by the clock and not by ticks, of which a starved process gets few.
 const (
@@ -23,6 +24,10 @@ const (
 	// to begin again. So for startTime a leader with learners has startMargin instead.
 	startTime   = 5 * time.Second
 	startMargin = time.Second
+	// Voters whose delay is roomMargin more than at best are busy, and would be busier as the leader. They then
+	// get the lead only from one that is stuck. That best rises by bestOfferRise in each window.
+	roomMargin    = 50 * time.Millisecond
+	bestOfferRise = 50 * time.Microsecond
 	// noQuorumDelay is that of a voter which reaches no quorum, and the most that any may report.
 	noQuorumDelay = time.Hour
 )
@@ -51,6 +56,7 @@ type delayMeter struct {
 	asLeader      time.Duration
 	asLeaderUntil time.Time
 	backoff       transferBackoff
+	bestOffer     time.Duration // the least that the median voter's delay has lately been
 }
 
 func (d *delayMeter) endWrite(now time.Time) {
@@ -138,11 +144,14 @@ func (l *Log) transferIfSlow(now time.Time) {
 	own := slices.Min(d.leading)
 	d.backoff.observe(own, now)
 	best, theirs := l.fastestSuccessor(now)
-	slow := best != nil && d.leading.complete() && own > 2*theirs+l.leaderMargin(now)
+	if best != nil {
+		d.bestOffer = min(cmp.Or(d.bestOffer, theirs)+bestOfferRise, theirs)
+	}
+	slow := best != nil && d.leading.complete() && own > 2*theirs+l.leaderMargin(theirs, now)
 	if !slow || l.transferring() || !d.backoff.allows(own, now) {
 		return
 	}
-	l.cfg.Logger.Warn("handing over to a faster node", "node", best.id, "its delay", theirs, "own delay", own)
+	l.cfg.Logger.Warn("handing over to a faster node", "node", best.id, "the others' delay", theirs, "own delay", own)
 	d.leading = nil
 	d.asLeader = own
 	d.asLeaderUntil = now.Add(rememberDelay)
@@ -151,25 +160,31 @@ func (l *Log) transferIfSlow(now time.Time) {
 	l.raft.TransferLeader(raftID(best.id))
 }
 
-func (l *Log) leaderMargin(now time.Time) time.Duration {
+func (l *Log) leaderMargin(theirs time.Duration, now time.Time) time.Duration {
+	if theirs > l.delay.bestOffer+roomMargin {
+		return stuckMargin
+	}
 	if now.Sub(l.delay.started) < startTime && len(l.members) > len(l.voters.ids) {
 		return startMargin
 	}
 	return slowMargin
 }
 
-// fastestSuccessor returns the voter whose worst recent delay is the lowest, or nil.
-func (l *Log) fastestSuccessor(now time.Time) (best *peer, delay time.Duration) {
+// fastestSuccessor returns the voter whose worst recent delay is the lowest, or nil, and the median voter's.
+func (l *Log) fastestSuccessor(now time.Time) (best *peer, median time.Duration) {
+	var offering []*peer
 	for _, id := range l.voters.ids {
 		p := l.peers[id]
 		if p == nil || !l.answering(id) || !l.active(id) {
 			continue
 		}
-		offers := p.delays.complete() && now.Sub(p.delayHeard) < delayWindows*delayWindow
-		if offers && (best == nil || slices.Max(p.delays) < delay) {
-			best = p
-			delay = slices.Max(p.delays)
+		if p.delays.complete() && now.Sub(p.delayHeard) < delayWindows*delayWindow && slices.Max(p.delays) < noQuorumDelay {
+			offering = append(offering, p)
 		}
 	}
-	return best, delay
+	if len(offering) == 0 {
+		return nil, 0
+	}
+	slices.SortStableFunc(offering, func(a, b *peer) int { return cmp.Compare(slices.Max(a.delays), slices.Max(b.delays)) })
+	return offering[0], slices.Max(offering[len(offering)/2].delays)
 }

@@ -1,0 +1,69 @@
+package frontend
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+func TestClientsLeaveASickNodeButNotABusyOne(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		othersTake uint32 // ms, up from 2
+		wereSlow   format.NodeID
+		leave      bool
+	}{
+		{"it alone is slow", 2, 0, true},
+		{"the others have no room", 100, 0, false},
+		{"the others were slow a moment ago", 2, 4, false},
+	} {
+		f, now := bareFront(), time.Now()
+		f.Logger = slog.New(slog.DiscardHandler)
+		f.Broadcast = func(PeerMsg) {}
+		f.health.peers = map[format.NodeID]peerLatency{}
+		window := func(own time.Duration, others uint32, slow format.NodeID) {
+			now = now.Add(latencyWindow)
+			for node := format.NodeID(1); node <= 4; node++ {
+				f.health.hear(LatencyMsg{Node: node, ItemMicros: 1000 * others, Slow: node <= slow}, now)
+			}
+			f.health.items.add(own, latencyWindow)
+			f.endLatencyWindow(now)
+		}
+		now = now.Add(time.Hour)
+		window(2*time.Millisecond, 2, c.wereSlow)
+		for range slowStrikes {
+			window(time.Second, c.othersTake, 0)
+		}
+		if leave := now.Before(f.health.slowUntil); leave != c.leave {
+			t.Errorf("%s: its clients leave: %v", c.name, leave)
+		}
+	}
+}
+
+func TestSavesGoOneItemAtATimeWhileVouchersStayBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		c.save(3)
+		first := c.tip.Size()
+		c.holding = true
+		second := c.save(4).saves[0]
+		if second.appliedAt > 0 {
+			t.Fatal("a save was ordered while the vouchers had yet to reach the last")
+		}
+		c.commit()
+		c.holding = true
+		third := c.sessions[5][0]
+		third.saves = []*save{saveOf(third, format.OpUpdate, 1)}
+		third.release()
+		for _, size := range []uint64{first, second.appliedAt} {
+			c.vouched.Size = size
+			c.propose(time.Now())
+			if proposed := len(c.saves) == 0; proposed != (size > first) {
+				t.Errorf("with %d of %d vouched for, the next save is proposed: %v", size, second.appliedAt, proposed)
+			}
+		}
+	})
+}
