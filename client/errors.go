@@ -56,8 +56,11 @@ var (
 
 // Trouble with the servers.
 var (
-	// ErrNoAnswer means that the context ended first.
+	// ErrNoAnswer means that the context ended first, or comes with ErrOverloaded.
 	ErrNoAnswer = device.ErrNoAnswer
+	// ErrOverloaded comes with ErrNoAnswer once a client has for five seconds been making calls faster than the
+	// servers answer them. The request was never sent, so it can be made again. See Options.NeverShed.
+	ErrOverloaded = device.ErrOverloaded
 	// ErrMayApply comes with ErrNoAnswer if an update was sent: it may still be saved.
 	ErrMayApply = device.ErrMayApply
 	// ErrOutcomeUnknown is an ErrMayApply that no waiting will resolve. It takes a

@@ -87,6 +87,7 @@ func (a *answer) entry() Info {
 // query sends r with one query about path.
 func (v *View) query(ctx context.Context, path string, q format.Query, r device.ReadRequest) (a answer, err error) {
 	c := v.client
+	r.MayShed = q.After == nil // a listing that has begun is finished
 	err = c.withPolicy(ctx, func(policy *state.Policy) error {
 		for {
 			at, err := c.keys.locate(ctx, policy, path)

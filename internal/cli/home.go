@@ -231,6 +231,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 		return nil, nil, err
 	}
 	o.KeysTimeout = a.timeout / 2
+	o.NeverShed = true
 	o.Home, o.Passphrase, o.Logger = a.home, a.passphrase, cmp.Or(o.Logger, slog.New(warnings{a}))
 	ask := func() *cmdproxy.Visit {
 		if !mayVisit {

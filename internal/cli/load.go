@@ -72,6 +72,7 @@ func newDevTrace(a *app) *cobra.Command {
   chains   scripts of 420 operations, each of which waits for the one before
   even     the peak from all users alike, so that at a small --scale most are idle
   hot      all reads and saves go to 16 files
+  open     as even, but no operation waits for another, so an overload offers no less
 
 and, for leases:
 

@@ -21,7 +21,14 @@ const (
 	// farthest bounds what counts as distance, since a session may never have had a fast answer.
 	farthest = 250 * time.Millisecond
 	maxHold  = time.Second
+	// With none in flight, they wait only for this part of the last answer's time.
+	gatherPart = 128
 )
+
+// forDistance returns the part of an answer's time that is no sign of load. fastest is 0 if there has been no answer.
+func forDistance(fastest time.Duration) time.Duration {
+	return 2 * min(cmp.Or(fastest, farthest), farthest)
+}
 
 // readBatcher holds the reads that wait to share a signature. It has a lock of its
 // own, since the device's is held for as long as a reply takes to verify, and a
@@ -54,9 +61,13 @@ func (g *readBatcher) add(call *readCall, open int) bool {
 	wait, flying := minWindow+g.lag-time.Since(g.taken), open-len(g.calls)
 	lagging := g.lag >= minWindow
 	g.due = wait <= 0 || flying == 0 || flying < batchAbove && !lagging
+	behindAfter := forDistance(g.fastest) + behindBy
 	if flying == 0 {
 		g.unanswered = time.Time{}
-	} else if slowness := g.slowness(); slowness > 2*min(cmp.Or(g.fastest, farthest), farthest)+behindBy {
+		if g.took > behindAfter { // the answer may have admitted many, which arrive one by one
+			g.due, wait = false, min(g.took, maxHold)/gatherPart
+		}
+	} else if slowness := g.slowness(); slowness > behindAfter {
 		g.due, wait = false, min(slowness, maxHold)
 		g.awaitsAnswer = true
 	}

@@ -65,8 +65,8 @@ type core struct {
 func newDevice(config Config) *Device {
 	c := &core{config: config, starting: make(semaphore, 1), policyNews: make(chan struct{}, 1)}
 	c.session = session{core: c}
-	c.reader = reader{core: c, reads: map[uint64]*readCall{}, readSlots: make(semaphore, wire.MaxReads/4)}
-	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1)}
+	c.reader = reader{core: c, reads: map[uint64]*readCall{}, readSlots: admission{least: leastReads, most: wire.MaxReads / 4}}
+	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1), admission: admission{least: leastUpdates, most: wire.MaxWindow}}
 	c.lane = serialLane{core: c}
 	c.gate = gate{core: c, confirmingNotes: make(semaphore, 1)}
 	c.sealer = sealer{core: c, sealAfter: drawSealAfter()}
@@ -145,6 +145,8 @@ func (d *core) halt(err error) {
 // pending: they are signed, and only a server's answer can settle them.
 func (d *core) failAll(err error) {
 	d.reader.batcher.fail(err) // first, or it could catch the next read of a caller that has been woken
+	d.reader.readSlots.fail(err, d.fatal != nil)
+	d.pipeline.admission.fail(err, d.fatal != nil)
 	for _, r := range d.reader.reads {
 		r.fail(err)
 	}

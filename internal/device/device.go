@@ -47,6 +47,8 @@ type Config struct {
 
 	Endpoint *wire.Endpoint
 	Window   int // updates in flight; the default is 64
+	// NeverShed is as in client.Options.
+	NeverShed bool
 	// For the gains and risks of these three, see NoVouches in client.Options, and SealFirst and SyncSaves in
 	// home.Settings.
 	NoVouches  bool

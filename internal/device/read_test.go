@@ -115,7 +115,7 @@ func TestReadsThatHaveGatheredAreSplitAmongStructures(t *testing.T) {
 		for range reads {
 			running.Go(func() { d.reader.sendAndAwaitRead(s.ctx, large) })
 		}
-		for len(d.reader.readSlots) < reads {
+		for d.reader.readSlots.open() < reads {
 			time.Sleep(time.Millisecond)
 		}
 	})
@@ -222,7 +222,7 @@ func TestANewSessionIsSentEachStructureOnce(t *testing.T) {
 		for range reads {
 			go d.reader.sendAndAwaitRead(s.ctx, leasedStat("a/b/c"))
 		}
-		for len(d.reader.readSlots) < reads {
+		for d.reader.readSlots.open() < reads {
 			time.Sleep(time.Millisecond)
 		}
 	})

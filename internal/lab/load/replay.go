@@ -137,8 +137,20 @@ func (p *replay) issue(ctx context.Context, w *worker, r *check.Record) bool {
 
 // perform does what r says, and fills in the answer.
 func (n *run) perform(ctx context.Context, w *worker, c target.Client, r *check.Record) {
+	n.conclude(w, r, n.attempt(ctx, w, c, r))
+}
+
+// insist is perform that tries again for as long as the client sheds the operation.
+func (n *run) insist(ctx context.Context, w *worker, c target.Client, r *check.Record) {
+	err := target.ErrShed
+	for err == target.ErrShed && ctx.Err() == nil {
+		err = n.attempt(ctx, w, c, r)
+	}
+	n.conclude(w, r, err)
+}
+
+func (n *run) attempt(ctx context.Context, w *worker, c target.Client, r *check.Record) (err error) {
 	path := n.path(r.Path)
-	var err error
 	switch r.Op {
 	case trace.Read:
 		w.inspector = check.Inspector{}
@@ -158,6 +170,10 @@ func (n *run) perform(ctx context.Context, w *worker, c target.Client, r *check.
 	case trace.Mkdir:
 		r.Mark, err = c.Mkdir(ctx, path)
 	}
+	return err
+}
+
+func (n *run) conclude(w *worker, r *check.Record, err error) {
 	r.Outcome = target.Outcome(err, r.Op.IsUpdate())
 	switch {
 	case r.Op == trace.Read && w.inspector.Garbled:

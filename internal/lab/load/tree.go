@@ -135,7 +135,7 @@ func (n *run) inspect(ctx context.Context, judge *check.Judge, questions []check
 			}
 			r := check.Record{Op: questions[i].Op, Path: questions[i].Path}
 			limited, cancel := context.WithTimeout(ctx, n.patience())
-			if n.perform(limited, &w, c, &r); limited.Err() != nil && !r.Outcome.Answered() {
+			if n.insist(limited, &w, c, &r); limited.Err() != nil && !r.Outcome.Answered() {
 				timedOut.Store(true)
 			}
 			cancel()

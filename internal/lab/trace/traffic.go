@@ -176,14 +176,15 @@ func (t *traffic) solo(scale float64) {
 
 func (t *traffic) emit(l Line) {
 	t.number++
+	l.Chained = l.Chained && t.Profile != "open"
 	l.Number, l.At = t.number, t.now.Truncate(time.Microsecond)
 	t.done = t.done || !t.yield(l, nil)
 }
 
-// user draws a user: 1% of them make half the traffic, unless the profile is "even".
+// user draws a user: 1% of them make half the traffic, unless the profile is "even" or "open".
 func (t *traffic) user() int {
 	n := t.present()
-	if t.Profile == "even" {
+	if t.Profile == "even" || t.Profile == "open" {
 		return t.rng.IntN(n)
 	}
 	busy := max(1, n/100)

@@ -27,3 +27,20 @@ func TestEachStepHasItsOwnOperations(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepCountsAnswersWhenTheyCome(t *testing.T) {
+	records := []*check.Record{
+		{Op: trace.Stat, Outcome: check.OK, End: 100 * time.Millisecond},
+		{Op: trace.Mkdir, Outcome: check.OK, End: 1500 * time.Millisecond},
+		{Op: trace.Stat, Outcome: check.Failed, End: 250 * time.Millisecond},
+	}
+	tally := &Tally{Length: 2 * time.Second}
+	tally.Count(slices.Values(records), func(uint32) bool { return false })
+	r := Sum([]*Tally{tally})
+	r.Divide([]float64{1, 1}, time.Second)
+	first, second := r.Steps[0], r.Steps[1]
+	counts := []int{first.Answered, first.AnsweredSaves, second.Answered, second.AnsweredSaves}
+	if !slices.Equal(counts, []int{1, 0, 1, 1}) || math.Abs(first.AnsweredP99-1500) > 15 {
+		t.Errorf("steps: %+v", r.Steps)
+	}
+}

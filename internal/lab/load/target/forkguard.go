@@ -159,6 +159,8 @@ func (u *user) sorted(err error) error {
 	case errors.Is(err, client.ErrTampering):
 		first := err
 		u.tampering.CompareAndSwap(nil, &first)
+	case errors.Is(err, client.ErrOverloaded):
+		return ErrShed
 	case ok && e.Kind != nil && !errors.Is(err, client.ErrMayApply):
 		return fmt.Errorf("%v (%w)", err, ErrNoEffect)
 	}

@@ -5,6 +5,7 @@ package target
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net"
@@ -90,6 +91,9 @@ type Usage struct {
 
 // ErrNoEffect marks the failure of an update that is sure not to apply.
 var ErrNoEffect = errors.New("nothing was changed")
+
+// ErrShed is the failure of an operation that a client did not send, because of an overload.
+var ErrShed = fmt.Errorf("the servers are overloaded (%w)", ErrNoEffect)
 
 // Outcome sorts the errors of a Client.
 func Outcome(err error, update bool) check.Outcome {

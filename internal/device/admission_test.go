@@ -1,0 +1,135 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const modelCapacity = 200 // calls a second
+
+// A modelCluster answers calls in order, at a fixed rate.
+type modelCluster struct {
+	window         admission
+	turn           chan struct{}
+	calls          sync.WaitGroup
+	answered, shed atomic.Int64
+}
+
+func withModelCluster(t *testing.T, do func(*testing.T, *modelCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &modelCluster{window: admission{least: leastReads, most: 1024}, turn: make(chan struct{}, 1)}
+		m.call(true)
+		do(t, m)
+		m.calls.Wait()
+		if open := m.window.open(); open != 0 {
+			t.Errorf("%d places were never released", open)
+		}
+	})
+}
+
+func (m *modelCluster) call(mayShed bool) {
+	if m.window.acquire(context.Background(), mayShed) != nil {
+		m.shed.Add(1)
+		return
+	}
+	began := time.Now()
+	m.occupy(time.Second / modelCapacity)
+	m.answered.Add(1)
+	m.window.release(time.Since(began))
+}
+
+func (m *modelCluster) occupy(d time.Duration) {
+	m.turn <- struct{}{}
+	time.Sleep(d)
+	<-m.turn
+}
+
+func (m *modelCluster) offer(rate, seconds int, mayShed bool) {
+	for range rate * seconds {
+		m.calls.Go(func() { m.call(mayShed) })
+		time.Sleep(time.Second / time.Duration(rate))
+	}
+}
+
+func TestALastingOverloadIsShed(t *testing.T) {
+	withModelCluster(t, func(t *testing.T, m *modelCluster) {
+		m.offer(3*modelCapacity, 20, true)
+		if answered := m.answered.Load(); answered < 19*modelCapacity || m.shed.Load() == 0 {
+			t.Errorf("%d were answered in 20 s, and %d shed", answered, m.shed.Load())
+		}
+		m.offer(modelCapacity/10, 2, true)
+		began := time.Now()
+		m.call(true)
+		if took := time.Since(began); took > time.Second/modelCapacity {
+			t.Errorf("2 s after the overload a call took %v", took)
+		}
+	})
+}
+
+func TestNothingElseIsShed(t *testing.T) {
+	for name, load := range map[string]func(*modelCluster){
+		"a burst":            func(m *modelCluster) { m.offer(10*modelCapacity, 3, true) },
+		"callers who insist": func(m *modelCluster) { m.offer(3*modelCapacity, 10, false) },
+		"an outage": func(m *modelCluster) {
+			time.AfterFunc(time.Second, func() { m.occupy(15 * time.Second) })
+			m.offer(modelCapacity*9/10, 30, true)
+		},
+		"many callers who wait their turn": func(m *modelCluster) {
+			for range 2000 {
+				m.calls.Go(func() {
+					for range 4 {
+						m.call(true)
+					}
+				})
+			}
+		},
+	} {
+		withModelCluster(t, func(t *testing.T, m *modelCluster) {
+			load(m)
+			m.calls.Wait()
+			if shed := m.shed.Load(); shed > 0 {
+				t.Errorf("%s: %d calls were shed", name, shed)
+			}
+		})
+	}
+}
+
+func TestAWaitForAdmissionEndsWithItsContextOrItsDevice(t *testing.T) {
+	withModelCluster(t, func(t *testing.T, m *modelCluster) {
+		m.calls.Go(func() { m.occupy(time.Minute) })
+		m.offer(20, 1, true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := m.window.acquire(ctx, true); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("at its deadline: %v", err)
+		}
+		time.AfterFunc(time.Second, func() { m.window.fail(ErrClosed, true) })
+		if err := m.window.acquire(t.Context(), false); err != ErrClosed {
+			t.Errorf("when the device stops: %v", err)
+		}
+	})
+}
+
+func TestSlowAnswersAllowLongerSilence(t *testing.T) {
+	now := time.Now()
+	se := session{lastAnswered: now}
+	for _, c := range []struct{ wait, least, most time.Duration }{
+		{20 * time.Millisecond, silentFor, silentFor},
+		{400 * time.Millisecond, 2 * time.Second, 3 * time.Second},
+		{time.Hour, 2 * time.Second, maxTimeoutScale * silentFor},
+		{20 * time.Millisecond, silentFor, silentFor},
+	} {
+		for range 12 {
+			now = now.Add(c.wait)
+			se.noteAnswer(now)
+		}
+		if limit := se.silenceLimit(now); limit < c.least || limit > c.most {
+			t.Errorf("after waits of %v a node may be silent for %v", c.wait, limit)
+		}
+	}
+}
