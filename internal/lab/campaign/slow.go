@@ -18,7 +18,7 @@ var slowFaults = []fault{
 		defer t.starve(starvePeriod/2, t.cluster.Members()...)()
 		return t.flood(extraDevices, 32)
 	}},
-	{name: "surge", weight: 1, strike: (*trial).surge},
+	{name: "surge", weight: 1, strike: (*trial).surge, nodes: 3},
 }
 
 const starvePeriod = 200 * time.Millisecond

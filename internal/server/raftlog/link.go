@@ -349,6 +349,9 @@ func (l *Log) linkLost(p *peer, k *link, conn connection) {
 	defer l.unlock()
 	if k.inbound == conn && l.leader.known && l.leader.id == p.id && l.source == nil {
 		l.forgetLeader()
-		l.fastElectionTicks = electionTicks
+		l.replaceLeader(p.id)
+	}
+	if k == &p.bulk && l.leader.id == p.id && l.fastElectionTicks == electionTicks {
+		l.campaignEarly() // its last entries are in, so the first turn need not wait for a tick
 	}
 }

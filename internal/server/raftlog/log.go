@@ -160,14 +160,15 @@ type Log struct {
 	resigned          int      // how often it has given up the lead since the last commit
 	restUntil         int      // the tick before which it does not campaign
 
-	batch   batch
-	pacer   pacer
-	rejoin  rejoin
-	machine machineProgress
-	audit   audit
-	delay   delayMeter
-	feeds   map[*feed]bool // those that this node serves
-	source  *feedSource    // the feed that it follows, if any
+	election fastElection
+	batch    batch
+	pacer    pacer
+	rejoin   rejoin
+	machine  machineProgress
+	audit    audit
+	delay    delayMeter
+	feeds    map[*feed]bool // those that this node serves
+	source   *feedSource    // the feed that it follows, if any
 
 	relayIndex     int           // how many relays have failed it
 	relayAllowance time.Duration // how late a relay may be, beyond slowMargin

@@ -245,6 +245,9 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 		if (position{m.GetLogTerm(), m.GetIndex()}).before(l.rejoin.voteFloor) {
 			return
 		}
+		if !l.leader.known && m.GetTerm() > l.hard.term {
+			l.noteRival(p.id, m)
+		}
 	case pb.MsgTimeoutNow:
 		if !l.mayLead() || l.lacksState() || l.stuck() || l.lagging() {
 			return
@@ -255,7 +258,11 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 		if !m.GetReject() && m.GetIndex() > l.entries.last().index || l.answersAnOldTerm(m) {
 			return
 		}
-	case pb.MsgVoteResp, pb.MsgPreVoteResp:
+	case pb.MsgPreVoteResp:
+		if l.standsBack() {
+			return
+		}
+	case pb.MsgVoteResp:
 	default:
 		return
 	}
@@ -411,17 +418,5 @@ func (l *Log) tick() {
 		l.forgetLeader()
 	case l.source != nil:
 		l.watchFeed()
-	}
-}
-
-// campaignEarly lets the voters take turns when they know that nobody leads.
-func (l *Log) campaignEarly() {
-	if l.fastElectionTicks == 0 {
-		return
-	}
-	l.fastElectionTicks--
-	turn := l.voters.ids[(electionTicks-1-l.fastElectionTicks)%len(l.voters.ids)]
-	if turn == l.cfg.Self && l.mayCampaign() && l.raft.BasicStatus().RaftState != raft.StateCandidate {
-		l.raft.Campaign()
 	}
 }
