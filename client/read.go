@@ -88,9 +88,10 @@ func (a *answer) entry() Info {
 func (v *View) query(ctx context.Context, path string, q format.Query, r device.ReadRequest) (a answer, err error) {
 	c := v.client
 	r.MayShed = q.After == nil // a listing that has begun is finished
+	r.Walks = v.walks
 	err = c.withPolicy(ctx, func(policy *state.Policy) error {
 		for {
-			at, err := c.keys.locate(ctx, policy, path)
+			at, err := c.locateAgain(ctx, policy, path)
 			if err != nil {
 				return err
 			}
@@ -121,6 +122,10 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 
 func (v *View) Stat(ctx context.Context, path string) (Info, error) {
 	a, err := v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Leased: true})
+	return a.stat(path, err)
+}
+
+func (a *answer) stat(path string, err error) (Info, error) {
 	if err == nil {
 		err = a.refusal()
 	}
@@ -202,7 +207,11 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 		if err != nil {
 			return dir, err
 		}
+		isMixed := dir.IsDir() && dir.Tree != a.Tree
 		dir = a.entry()
+		if isMixed { // Under a partial lease, the pages can differ in what lies deeper.
+			dir.Tree = unknownTree
+		}
 		if goesOn, err := v.decodePage(ctx, path, a, each); !goesOn {
 			return dir, err
 		}
