@@ -82,6 +82,8 @@ The larger ration has a cost: a hostile user can add eight times as much history
 - **The same for a checkpoint**, which compares versions. Keeping edited pages until then took the reads from 20,600 to 15,400 a second. The times were too noisy to show a gain.
 - **That a start can catch up with a full arena.** Some 200,000 scattered updates took 14 s, a third of the CPU in Pebble's seeks. So an arena over pages now has 128 MiB. That was not measured by itself.
 - The recorder's first run with pages crashed all three nodes: reading ahead for a save asked for the renewal of a structure that had none. No test of the ledger alone could have shown it.
+  After that, its profile `paged` held with seeds 1, 2 and 3, for 120 to 150 s each. A first run of seed 3 was ended by hand, since no call for a block got an answer: the nodes
+  "ran another version". The checkout had been updated between building them and building the recorder.
 
 ## Limits
 
