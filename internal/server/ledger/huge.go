@@ -16,7 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 )
 
-// An old directory of more than maxListed bytes is never in memory as a whole. Its leaves are
+// An old directory of more than hugeDirBytes is never in memory as a whole. Its leaves are
 // hashed as its pages go by, for one range of tags at a time, on several cores. Each part of its outline says where
 // its items are, so that opening it reads only their pages.
 
@@ -27,8 +27,10 @@ const (
 	maxPassDepth = 16
 	// A goroutine takes this many bytes of pages, or at least this many leaves.
 	hashedAtOnce, outlinedAtOnce = 1 << 20, 1 << 16
-	// keptParts is enough for one epoch.
-	keptParts = epochWeight
+	// An outline takes about outlineLeafBytes for each leaf.
+	outlineLeafBytes = 16
+	// keptPartBytes is enough for the parts that one epoch looks at.
+	keptPartBytes = 16 << 20
 )
 
 // A hugeDir is such a directory.
@@ -38,9 +40,7 @@ type hugeDir struct {
 	checkpoint uint64
 	undo       [][]byte // the first pages, which lie over the layers at the checkpoint
 	stored     [][]byte // the keys of the others, in the order of eachPage
-
-	mu    sync.Mutex
-	parts map[itemPlace][]dirItem // those that were read last, by their first places
+	bytes      int      // in all of them
 }
 
 // An itemPlace is an index into the pages of a hugeDir, and an offset in that page.
@@ -77,8 +77,13 @@ func (o *oldDirs) openHuge(stub *merkle.Node, dir format.Stamp) error {
 	if whole.branch.Hash() != stub.Hash() {
 		return o.explain(fmt.Errorf("directory %d does not match its hash", dir))
 	}
-	o.isHuge.Store(true)
-	o.outlines.put(dir, whole.branch, whole.leaves, maxOutlined)
+	weight := whole.leaves
+	for _, page := range d.undo {
+		weight += len(page) / outlineLeafBytes
+	}
+	o.outlines.put(dir, whole.branch, weight, maxOutlined)
+	o.outlinedBytes += d.bytes
+	o.isHuge.Store(o.outlinedBytes > cmp.Or(o.options.hugeDirBytes, maxListed))
 	stub.Become(whole.branch)
 	return nil
 }
@@ -198,14 +203,16 @@ func (p *pass) run(d *hugeDir) error {
 	add := func(page []byte) {
 		waiting = append(waiting, page)
 		size += len(page)
+		d.bytes += len(page)
 		if size >= hashedAtOnce {
 			start()
 		}
 	}
+	d.stored = nil
+	d.bytes = 0
 	for _, page := range d.undo {
 		add(page)
 	}
-	d.stored = nil
 	err := d.eachPage(d.dir, d.checkpoint, func(_ layer, k, page []byte) error {
 		d.stored = append(d.stored, bytes.Clone(k))
 		add(bytes.Clone(page))
@@ -270,7 +277,7 @@ func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) (err error
 		return p.open(stub, p.dir, nil, depth)
 	}
 	p.mu.Lock()
-	items := p.parts[p.places[0]]
+	items := p.parts[&p.places[0]]
 	p.mu.Unlock()
 	if items == nil {
 		if items, err = p.read(); err != nil {
@@ -284,10 +291,14 @@ func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) (err error
 func (p hugePart) keep(items []dirItem) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.parts == nil || len(p.parts) >= keptParts {
-		p.parts = map[itemPlace][]dirItem{}
+	if p.parts == nil || p.partBytes > keptPartBytes {
+		p.partBytes = 0
+		p.parts = map[*itemPlace][]dirItem{}
 	}
-	p.parts[p.places[0]] = items
+	p.parts[&p.places[0]] = items
+	for _, i := range items {
+		p.partBytes += itemBytes(i.record)
+	}
 }
 
 func (p hugePart) read() ([]dirItem, error) {
