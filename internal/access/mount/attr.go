@@ -232,6 +232,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		if cut {
 			f.saveCutNow(ctx, n)
 		}
+		if info := f.infoOf(n); info.IsDir() && !who.may(&info, fuse.X_OK) {
+			f.outwaitNames() // Only a lookup checks that right.
+		}
 		return err
 	})
 }

@@ -205,7 +205,8 @@ func (f *fileSystem) learnID(ctx context.Context, n *node) error {
 // move may have come before the call. ESTALE then has the kernel walk the path again, with no view.
 func (f *fileSystem) relocateByPath(ctx context.Context, n *node, left string) error {
 	f.mu.Lock()
-	misled := n.fromView && !n.gone && !n.isOpen() // see needsConfirming
+	hasEntry := !n.gone && n.info.ID != 0
+	misled := n.fromView && hasEntry && !n.isOpen() // see needsConfirming
 	f.mu.Unlock()
 	if misled {
 		f.snapshot.distrust()

@@ -32,7 +32,11 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		return fuse.OK
 	}
 	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
-		return f.lookupKeepingCovers(ctx, caller(h.Caller), alias{dir, name}, out)
+		err := f.lookupKeepingCovers(ctx, caller(h.Caller), alias{dir, name}, out)
+		if err == nil {
+			f.lendName(alias{dir, name}, out)
+		}
+		return err
 	})
 }
 
@@ -112,6 +116,7 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 	found := finding{alias: alias{dir, name}, thread: thread, began: f.serial}
 	if confirmed && dir.children[name] == known {
 		defer f.mu.Unlock()
+		known.fromView = false
 		known.lookups++
 		return known, nil
 	}
@@ -292,9 +297,9 @@ func (f *fileSystem) leaseConfirms(n *node) bool {
 		return false
 	}
 	f.mu.Lock()
-	known, at, fromView := n.info, n.path(), n.fromView
+	known, at := n.info, n.path()
 	f.mu.Unlock()
-	if !known.IsDir() || fromView || f.queue.decides(at) {
+	if !known.IsDir() || f.queue.decides(at) {
 		return false
 	}
 	found, ok := f.client.Ancestor(at)

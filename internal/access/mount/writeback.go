@@ -296,6 +296,7 @@ func (f *fileSystem) startWriteback() (wait func(), err error) {
 		if l.Exclusive() {
 			_ = f.queue.drainPatiently(f.life) // The lease is released when this returns.
 		}
+		f.outwaitNames()
 	})
 	var running sync.WaitGroup
 	running.Go(func() { f.queue.run(f.life) })

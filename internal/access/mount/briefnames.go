@@ -1,0 +1,58 @@
+//go:build linux
+
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// Most of a writer's requests are lookups of the directories on its paths. With both Writeback and Stale,
+// the kernel may keep such a name for a moment while a lease holds it in place. The lease is released only after that.
+//
+// The kernel's timeouts count no sleep, and start late if the caller stalls. So such a directory counts as reached through a
+// stale view: whatever is then asked of it checks its path, and has the kernel walk again. See journal/what-a-writer-waits-for.md.
+
+const (
+	nameTimeout = 10 * time.Millisecond
+	// nameLife adds the two ticks by which the kernel may round that up.
+	nameLife = nameTimeout + 20*time.Millisecond
+)
+
+// lendName lets the kernel keep the answer to a lookup, if it may.
+func (f *fileSystem) lendName(name alias, out *fuse.EntryOut) {
+	if f.queue == nil || f.Stale < nameLife {
+		return
+	}
+	f.mu.Lock()
+	n := name.dir.children[name.name]
+	isFresh := n != nil && n.id == out.NodeId && !n.stranded && !n.fromView
+	// The kernel would not notice a change that is made through a second node of the parent.
+	isFit := isFresh && n.info.IsDir() && len(f.nodesOfDir(name.dir)) == 1
+	f.mu.Unlock()
+	if !isFit {
+		return
+	}
+	at := f.pathOf(n)
+	lease := f.client.Owned(at)
+	if lease == nil {
+		found, _ := f.client.Ancestor(at)
+		lease = found.Lease
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if lease.Remaining() > nameLife {
+		n.fromView = true
+		f.namesLentAt = time.Now()
+		out.SetEntryTimeout(nameTimeout)
+	}
+}
+
+// outwaitNames returns once the kernel has dropped all the names that it was lent before the call.
+func (f *fileSystem) outwaitNames() {
+	f.mu.Lock()
+	left := nameLife - time.Since(f.namesLentAt)
+	f.mu.Unlock()
+	time.Sleep(left)
+}
