@@ -30,6 +30,16 @@ So any successful `close` is wrong in one of them, unless a write asks the serve
 One order can be known for nothing: if her device had heard of his save before her first write, she wrote last. If she also overwrites every byte, her version replaces his, as on a disk.
 That needs one number, noted at the first write, and covers locks, `mkdir` and markers alike. Writes through a mapping do not count, since the kernel hands them over late.
 
+### A lease does not settle it either
+
+Under a lease her mount knows, for nothing, that all her writes came before his save. But it still cannot tell the first run from a third:
+
+| | the file must hold |
+| --- | --- |
+| he truncates, he writes, she truncates, she writes, he saves, she closes | her bytes, as she both wrote and closed last; or his version, if he had the lock |
+
+Nothing in the history says when he wrote, or whether the lock on his mount was his. If her `close` succeeded and kept his version, a stranger's lock would cost her text in silence. So it still fails.
+
 ## What it costs
 
 Two plain rewrites that overlap can fail again, if the first to close came from a mount with any lock or with `--writeback`'s lease. `rewrite-fails-for-a-strangers-lock` is expected to fail.
