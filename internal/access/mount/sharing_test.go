@@ -372,10 +372,14 @@ func TestWritebackReportsARefusalAtClose(t *testing.T) {
 }
 
 func TestOneHashRevalidatesATree(t *testing.T) {
-	dir, traffic := mountMetered(t, startCluster(t), "alice", mount.Options{Stale: 200 * time.Millisecond})
+	cluster := startCluster(t)
+	changes := []client.Change{client.Mkdir("/tree", client.Attr{})}
 	for i := range 40 {
-		check(t, os.MkdirAll(fmt.Sprint(dir, "/tree/", i, "/d"), 0o755))
+		changes = append(changes, client.Mkdir(fmt.Sprint("/tree/", i), client.Attr{}), client.Mkdir(fmt.Sprint("/tree/", i, "/d"), client.Attr{}))
 	}
+	_, err := cluster.Client("bob").Apply(t.Context(), changes...) // A mount need not load a tree that it has made.
+	check(t, err)
+	dir, traffic := mountMetered(t, cluster, "alice", mount.Options{Stale: 200 * time.Millisecond})
 	cost := func() int {
 		time.Sleep(300 * time.Millisecond)
 		_, before := traffic()
