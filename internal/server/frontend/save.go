@@ -152,6 +152,7 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 	s.noteRenewal(structure.Renewal)
 	f.stats.Saves++
 	s.operations++
+	s.updates.add(1, now)
 	s.markBusy(now)
 	s.noteCounter(counter, now)
 	if v.appliedAt > 0 {
@@ -225,7 +226,7 @@ func (s *session) followsALoser() bool {
 func (s *session) release() {
 	weight := 0
 	s.throttled = false
-	for _, v := range s.saves {
+	for ahead, v := range s.saves {
 		if v.appliedAt > 0 {
 			continue
 		}
@@ -235,6 +236,9 @@ func (s *session) release() {
 		weight += v.weight
 		if v.released {
 			continue
+		}
+		if s.exceedsShare(v, ahead) {
+			return // until the next answer
 		}
 		if s.mustWait() {
 			s.throttled = !v.entry.Structure.IsLight() || !s.limits.takeSeal(s.sealAccount(), time.Now())

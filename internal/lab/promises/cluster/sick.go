@@ -51,3 +51,24 @@ func (c *conductor) overload() {
 	c.stutterAll()
 	c.flooder.process.kill()
 }
+
+// surge has the flooder's device offer more than starved nodes can take, for long enough that it must shed some.
+func (c *conductor) surge() {
+	c.flooder.job.Role = Surge
+	c.startWorker(c.flooder)
+	c.flooder.job.Role = Flood
+	end := c.stutter(stutterPeriod/10, c.members())
+	c.wait(12, 15)
+	end()
+	c.flooder.process.kill()
+}
+
+// surging marks the only calls that may be refused as overloaded.
+const surging = "surge"
+
+func (t *thread) surge() {
+	for range 8 {
+		write := Change{Action: Write, Path: t.newKeptPath(), Size: smallSize(t.rng), IfAbsent: true}
+		go t.save(Op{What: surging, Changes: []Change{write}})
+	}
+}

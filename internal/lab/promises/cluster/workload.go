@@ -28,6 +28,8 @@ func (s *session) tasks() []task {
 		return []task{{(*thread).readBetweenBursts, 8 * ms}, {(*thread).count, time.Second}}
 	case Crowd:
 		return []task{{(*thread).joinCrowd, 500 * ms}}
+	case Surge:
+		return []task{{(*thread).surge, 10 * ms}}
 	case Flood:
 		return []task{{(*thread).flood, 0}, {(*thread).flood, 0}, {(*thread).flood, 0}, {(*thread).flood, 0}}
 	case Witness, CommandWitness:
