@@ -87,6 +87,8 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 	}
 	switch {
 	case !errors.Is(err, client.ErrMayApply), errors.Is(err, client.ErrOutcomeUnknown):
+	case errors.Is(err, client.ErrNotEnrolled) && a.jobHome != "":
+		a.say("The update was saved only if it arrived before the token ended. Look with another token, or from a device.")
 	case errors.Is(err, client.ErrNotEnrolled):
 		a.say(mayHaveApplied)
 	default:

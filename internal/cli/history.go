@@ -100,7 +100,9 @@ func (a *app) printLog(ctx context.Context, log *client.Log, name string, limit 
 	for _, s := range log.Unproven {
 		a.say("forkguard: not proved: that no file came and went here in epochs %d to %d; --exhaustive checks", s.First, s.Last)
 	}
-	if log.Horizon > 0 {
+	if log.Horizon > 0 && a.jobHome != "" {
+		a.say("forkguard: history before epoch %d is older than the token, or has expired", log.Horizon)
+	} else if log.Horizon > 0 {
 		a.say("forkguard: history before epoch %d has expired", log.Horizon)
 	}
 	if lines == 0 {

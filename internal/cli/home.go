@@ -326,7 +326,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		}
 		run := &app{
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
-			home: a.home, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID()},
+			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID()},
 		}
 		run.mounted.Store(a.mounted.Load())
 		code := run.run(ctx)

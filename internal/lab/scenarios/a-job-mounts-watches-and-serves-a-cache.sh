@@ -27,6 +27,7 @@ touch $M/build/new 2>/dev/null && bug "the mount writes what the token does not 
 job other get /build/out/d/link $T/fetched && cmp $T/large $T/fetched || bug "another job lacks the mount's file"
 [ "$(job mount cat /build/out/old)" = $'old\nmore' ] || bug "a command fails beside the mount"
 [ "$(job other log /build/out/old | wc -l)" = 2 ] || bug "the log lacks a version"
+job mount log /build/out/old 2>&1 | grep "older than the token" || bug "the log does not say why it ends"
 is_watched() { date | job other put - /build/out/news; grep -q /build/out/news $T/watch.log; }
 await is_watched
 
