@@ -81,8 +81,6 @@ const maxValue = 16 << 10
 
 // A Parser turns witnesses into tries, in memory that it reuses.
 type Parser struct {
-	Async Async // if set, shares the hashing
-
 	arena *Arena
 	count int
 	rest  []byte
@@ -106,11 +104,7 @@ func (p *Parser) Parse(witness []byte, root format.Hash) (*Node, error) {
 	}
 	p.rest, p.bad = witness, false
 	n := p.parse(format.Tag{}, 0, 0)
-	if p.bad || len(p.rest) > 0 {
-		return nil, ErrWitness
-	}
-	p.Async.Hash(n)
-	if n.Hash() != root {
+	if p.bad || len(p.rest) > 0 || n.Hash() != root {
 		return nil, ErrWitness
 	}
 	return n, nil

@@ -31,15 +31,13 @@ type Replayer struct {
 	amendments []format.Amendment // that its epochs have applied
 }
 
-// Async lets a replay use several cores.
-type Async = merkle.Async
+// Async starts a check that can run while its caller goes on, and returns
+// what waits for the outcome. With nil, checks run when they are waited for.
+type Async func(check func() bool) (wait func() bool)
 
-const (
-	// signaturesPerCheck is enough to gain from a batch, and few enough to share a large epoch's among cores.
-	signaturesPerCheck = 24
-	// The hashing of an epoch is shared too if its witness has this many bytes, which is about 25 saves.
-	largeWitness = 32 << 10
-)
+// signaturesPerCheck is enough to gain from a batch, and few enough to share
+// a large epoch's among cores.
+const signaturesPerCheck = 24
 
 func (r *Replayer) history() format.Frontier {
 	line := r.Before.Clone()
@@ -88,7 +86,7 @@ func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 		}
 	}
 	known, unknown := batchOf(signatures, r.Policy)
-	areSigned := checkAll(r.Async, known)
+	areSigned := r.Async.checkAll(known)
 	next := *r
 	if err := next.applyEach(epochs, hashes); err != nil {
 		return err
@@ -126,9 +124,6 @@ func (r *Replayer) apply(e *proof.Epoch, hashes []format.Hash) error {
 	}
 	parser := merkle.NewParser()
 	defer parser.Release()
-	if len(e.Files)+len(e.Registry) >= largeWitness {
-		parser.Async = r.Async
-	}
 	before, err := openState(parser, &e.Witness, &r.Header, r.Policy)
 	if err != nil {
 		return err
@@ -145,8 +140,6 @@ func (r *Replayer) apply(e *proof.Epoch, hashes []format.Hash) error {
 	if err != nil {
 		return err
 	}
-	parser.Async.Hash(epoch.Files)
-	parser.Async.Hash(epoch.Registry)
 	header, _ := epoch.EndAs(&e.Header, &e.Pins)
 	if !r.needsVector(e) {
 		header.Vector = r.Header.Vector
@@ -202,7 +195,7 @@ func batchOf(signatures []signature, p *state.Policy) (batch format.SignatureBat
 }
 
 // checkAll starts to check a batch in even parts, and returns what waits for the outcome.
-func checkAll(start Async, batch format.SignatureBatch) func() bool {
+func (start Async) checkAll(batch format.SignatureBatch) func() bool {
 	if start == nil || len(batch) == 0 {
 		return batch.Valid
 	}
