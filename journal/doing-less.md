@@ -65,7 +65,7 @@ Spot checks count busy devices by their releases, so fewer might have meant many
 
 ## Fewer epochs
 
-The pace is now 2.5 µs for each device at work, not 1, and still at most 4 ms. That halves the epochs of 1,000 devices. It adds about 0.6 ms to a read and 1.2 to a save, which is computed and not measured.
+([The pace has since changed](the-pace-of-epochs.md).) The pace is now 2.5 µs for each device at work, not 1, and still at most 4 ms. That halves the epochs of 1,000 devices. It adds about 0.6 ms to a read and 1.2 to a save, which is computed and not measured.
 With 300 users at 0.06 of the peak, and the pace forced to 2.5 ms, in three pairs:
 
 | pace | epochs | nodes, µs | clients, µs | median read, ms |
