@@ -37,6 +37,7 @@ var scenarios = map[string]scenario{
 	"flood-slow-link":  (*conductor).floodSlowLink,
 	"stutter":          (*conductor).stutterSome,
 	"stutter-all":      (*conductor).stutterAll,
+	"surge":            (*conductor).surge,
 	"overload":         (*conductor).overload,
 	"absence":          (*conductor).absence,
 	"one-down":         (*conductor).crashWithOneDown,

@@ -287,7 +287,7 @@ func (h *history) isAnswer(op *Op) bool {
 	case NoSpace:
 		return op.Kind == Update && h.disksWereFull(op)
 	case NoAnswer:
-		return op.Impatient
+		return op.Impatient || op.What == surging && strings.Contains(op.Error, "overloaded")
 	case MayApply:
 		// docs/people.md: beside a twin, a wait that outlasts the retention period can end so.
 		outlasted := h.retention() > 0 && op.End-op.Start > h.retention() && strings.HasPrefix(op.Device, "twin")
