@@ -54,7 +54,7 @@ A near voucher gets three replies ahead, not 16. With these, the pace, the share
 
 - **Applying passes the sessions that wait for the frontend's mutex.** On separate machines, a dump showed it queued behind some 400 goroutines. The first version made every session queue, and **lost**:
   when the first in the queue had no CPU, all waited, and the p99 of 1,000 users went from 28 to 41. A running session may now take a free mutex. Against a plain mutex, the p99s were 32, 25 and 20 for 37, 25 and 18,
-  and with 4,000 users 66 and 69 for 78 and 47. That is a tie. The mean wait for an epoch fell by up to a fifth in the slower runs, so it stays, for overload. It has not run on separate machines.
+  and with 4,000 users 66 and 69 for 78 and 47. That is a tie. The mean wait for an epoch fell by up to a fifth in the slower runs, so it stays, for overload. That version has not run on separate machines.
 - **One table for each signer in a process**, not in each device. Verifying a reply went from about 0.22 to 0.18 ms. **That gain is nearly all the load tool's**, whose devices share a process. No verdict is shared.
 - **The load's heap has room for 27 KB of garbage an operation**, not 13. A run of 10 s then needs no collection of it. **That gain is the tool's too.**
 - **Not timed:** nodes with over 8 GB keep the states of the last 2,048 epochs through many small saves, so that spot checks rebuild none; teams of over 8,000 release less often;
@@ -66,6 +66,21 @@ A near voucher gets three replies ahead, not 16. With these, the pace, the share
   So a voucher replays about 48,000 saves a second as it is, on a tree of 10,000 files and with no releases. Ten times the peak has 30,000, on a far deeper tree.
 - **One batch for a reply's three signatures**: 67 µs, against about 51 with tables.
 - **Three threads for a node**, and **11 or 12 cores for the nodes**, not 14: no clear gain in the p99.
+
+## Against 17496af, which does not keep P5
+
+At the peak, in turn, with the seeds 9501 to 9503. The two gains of the tool are in our rows alone.
+
+| users | code | reads | saves | CPU, µs |
+| ---: | --- | --- | --- | --- |
+| 1,000 | 17496af | 6.7 / 30, 7.0 / 29, 6.2 / 25 | 8.4 / 34, 8.6 / 37, 7.9 / 31 | 223 + 177 |
+| | ed8a5cf | 9.3 / 34, 8.8 / 34, 8.7 / 31 | 17 / 47, 16 / 46, 16 / 44 | 233 + 175 |
+| 4,000 | 17496af | 24 / 197, 20 / 232, 13 / 127 | 37 / 276, 29 / 344, 18 / 180 | 262 + 192 |
+| | ed8a5cf | 57 / 161, 42 / 138, 23 / 69 | 101 / 230, 76 / 225, 42 / 100 | 268 + 174 |
+
+An earlier round, with the mutex's first version and a noisier host, had read p99s of 119, 41 and 41 against 67, 25 and 21, and with 4,000 users 376, 119 and 156 against 386, 127 and 108.
+
+With 4,000 users a save carried 1.8 to 2.2 KB more, and a tally had about 360 pins. So the first save after an hour away should carry about 20 KB, but 35 at a pace of 2 ms. Neither was measured.
 
 ## What bounds it
 
