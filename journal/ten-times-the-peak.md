@@ -27,3 +27,8 @@ Nothing was wrong or lost. The guess had been applying, and that was wrong: it t
 - With CPU to spare, a read at the peak still takes seven round trips' time, and a save sixteen. Both wait for an epoch, and a crowd gets few of those.
 - With 25,000 users, 30% of that node's CPU went on what has changed in the vector. Connecting them all took 48 s.
 - Overload feeds itself. Nodes called themselves slow 56 times and sent their clients away, and the lead changed hands 9 times. In the run with 4,000 users, a quarter of that node's CPU then went on making old states.
+
+## The second question
+
+Replies and the policy no longer grow with the team, small blocks go only to their owners, and transfers have no fixed cap. What gives way now? And do a power cut and files of natural sizes meet their targets?
+Parcels begin at 16 nodes, so this takes 20, and 32 machines for the users.
