@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -51,15 +50,7 @@ func (ls *leaser) readLeased(ctx context.Context, r ReadRequest) (*ReadResult, e
 		return reading, ls.gate.finishAt(ctx, reading.Lease.changed)
 	}
 	ls.mu.Unlock()
-	r.Queries = append(r.Queries[:1:1], more...)
-	reading, err := ls.reader.readFresh(ctx, r)
-	if errors.Is(err, state.ErrTooLarge) && len(more) > 0 { // the caller asked for none of those
-		r.Queries = r.Queries[:1]
-		reading, err = ls.reader.readFresh(ctx, r)
-	}
-	if reading != nil {
-		reading.Found = reading.Found[:1]
-	}
+	reading, _, err := ls.readWith(ctx, r, more)
 	return reading, err
 }
 
@@ -75,7 +66,7 @@ func (ls *leaser) lookUpLeased(q *format.Query) (reading *ReadResult, more []for
 	if !h.current {
 		return nil, h.queriesAbove(q.Path)
 	}
-	if !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, true) {
+	if !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, wholeTree) {
 		return nil, nil
 	}
 	if len(q.Path) == 0 { // the root's link count is in the registry, which is not cached
@@ -188,10 +179,15 @@ func (ls *leaser) cacheWitness(accepted *verify.Accepted) {
 	for _, result := range accepted.Reads {
 		call := ls.reader.reads[result.ID]
 		h := ls.leaseOver(call.queries[0].Path, now)
-		if h == nil || result.TooLarge {
+		if h == nil && call.fills != nil && !call.fills.ending {
+			h = call.fills // Its term may not have begun yet.
+		}
+		if h == nil || result.TooLarge || accepted.At.Size < h.grantedAt {
 			continue
 		}
-		call.lease = h
+		if !h.isPartial() {
+			call.lease = h
+		}
 		ls.cacheListings(h, call.queries, result.Answers)
 		if !slices.Contains(leases, h) {
 			leases = append(leases, h)
@@ -234,6 +230,11 @@ func (ls *leaser) graft(h *Hold, files *merkle.Node, size uint64) {
 		h.changed = size
 	}
 	h.files = underPlaceholders(h.Path, merkle.Graft(shown, known, &ls.cacheBytes))
+	if above := len(h.Path) - 1; len(h.ancestors) < above {
+		if entries := state.DirsOnTheWay(files, h.Path[:above]); entries != nil {
+			h.ancestors = entries
+		}
+	}
 	h.size = size
 	h.current = true
 }
@@ -258,6 +259,8 @@ func (ls *leaser) trimCache() {
 	slices.SortFunc(holds, func(a, b *Hold) int { return int((b.used - a.used) / time.Millisecond) })
 	for _, h := range holds {
 		h.files = merkle.Prune(h.files, &budget)
+		h.trimmed = h.trimmed || budget <= 0
+		h.fetched = nil
 	}
 	ls.retired = merkle.Prune(ls.retired, &budget)
 	ls.cacheBytes = allowed - budget
@@ -272,7 +275,10 @@ func (d *Device) CachedDir(path format.Path) *ReadResult {
 	now := elapsed.Now()
 	for _, h := range d.holder.holds {
 		related := path.Within(h.Path) || h.Path.Within(path)
-		if !related || !h.serving(now) || !d.gate.isSecured(h.changed, d.config.SealAlways) || !d.gate.isOpen() || d.leaser.mayBeChanging(h, path, false) {
+		if !related || !h.serving(now) || !d.gate.isOpen() {
+			continue
+		}
+		if !d.gate.isSecured(h.changedFor(path, ownNames), d.config.SealAlways) || d.leaser.mayBeChanging(h, path, ownEntry) {
 			continue
 		}
 		if reading := d.leaser.cachedDir(h, path); reading != nil {
@@ -293,11 +299,12 @@ func (ls *leaser) cachedDir(h *Hold, path format.Path) *ReadResult {
 	case len(path) < len(h.Path) || !h.current:
 		return nil
 	default:
-		reading := ls.answerFromCache(h, &format.Query{Kind: format.Stat, Path: path})
-		if reading == nil || reading.Found[0].Status != format.OK {
+		var isKnown bool
+		entry, isKnown = state.DirAt(h.files, path)
+		if !isKnown {
 			return nil
 		}
-		entry = reading.Found[0].Entry
+		h.hits++
 	}
 	if entry.Kind != format.Dir || ls.gate.markFinished() != nil {
 		return nil
