@@ -31,6 +31,9 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [countersigning-jobs](countersigning-jobs.md): how short-lived jobs can keep P5; modelled, and not built.
 - [telling-versions](telling-versions.md): a service that never changes.
 - [a-busy-node-declines](a-busy-node-declines.md): refusing one request, and keeping the session.
+- [building-tokens](building-tokens.md): slots, dates and keys for jobs that never enter the policy.
+- [a-policy-of-25000](a-policy-of-25000.md): shared lists, one signature for each signer, and a newcomer's first read.
+- [quotas](quotas.md): counters in the registry; hard links, overflow and false sizes.
 
 ## Forks and the past
 
@@ -50,6 +53,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [expiring-history](expiring-history.md): forgetting without trusting the servers' clocks.
 - [wrong-clocks](wrong-clocks.md): expiry that no single clock can hurry.
 - [a-note-carries-its-endorsements](a-note-carries-its-endorsements.md): proving nodes and root keys that a note's reader has not seen.
+- [reporting-to-listeners](reporting-to-listeners.md): looking for forks by default, with receipts and no floors.
+- [purging](purging.md): erasing one file's contents from packs, the log and the bucket.
 
 ## Ordering
 
@@ -63,6 +68,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [pacing](pacing.md): how often to make an epoch.
 - [slow-machines](slow-machines.md): a slow node gives up the lead or its clients.
 - [overload-and-floods](overload-and-floods.md): no collapse, but two aims missed.
+- [parcels-in-the-log](parcels-in-the-log.md): small blocks go only to voters and owners.
 
 ## Storage
 
@@ -82,6 +88,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [few-copysets](few-copysets.md): why three lost disks seldom lose anything.
 - [scratch-directories](scratch-directories.md): freeing what a cache evicts.
 - [compaction-filled-a-full-disk](compaction-filled-a-full-disk.md): beginning no copy that does not fit.
+- [history-in-three-copies](history-in-three-copies.md): epochs and an undo log in blocks; old states with no replay.
+- [paging-the-tree](paging-the-tree.md): pages on disk, rather than subtrees on groups of nodes.
 
 ## Speed
 
@@ -96,6 +104,11 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [timing-pins](timing-pins.md): what pins gain, and what bounds them.
 - [runs-before-pins](runs-before-pins.md): the record of earlier benchmarks.
 - [build-caches](build-caches.md): a verified cache for build tools, and its round trips.
+- [doing-less](doing-less.md): a count of frames, signatures and garbage, and two things that lost.
+- [ten-times-the-peak](ten-times-the-peak.md): what gives way on separate machines.
+- [what-a-large-team-costs-a-reply](what-a-large-team-costs-a-reply.md): tallies and vectors with 25,000 devices, and what cannot go.
+- [applying-ten-times-the-peak](applying-ten-times-the-peak.md): what fills the goroutine that applies; starting after a power cut.
+- [pacing-transfers-by-pressure](pacing-transfers-by-pressure.md): no fixed cap on a transfer.
 
 ## The mount and the commands
 
@@ -123,8 +136,10 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [a-second-try-goes-by-its-thread](a-second-try-goes-by-its-thread.md): a rare `ESTALE`, and a fix with no clock.
 - [inode-numbers-outlast-a-protection](inode-numbers-outlast-a-protection.md): saving an entry's range of numbers with it.
 - [unsaved-appends-stay-out-of-the-page-cache](unsaved-appends-stay-out-of-the-page-cache.md): wrong lines beside an appender.
-- [an-overtaken-rewrite-is-ordered-first](an-overtaken-rewrite-is-ordered-first.md): two rewrites that both succeed.
-- [a-write-follows-the-last-lock](a-write-follows-the-last-lock.md): which rewrites must not be ordered first.
+- [asking-the-kernel-for-a-containers-cover](asking-the-kernel-for-a-containers-cover.md): a cached walk finds a container's cover, but lets `stat` show an old version.
+- [reading-the-mount-tables-of-containers](reading-the-mount-tables-of-containers.md): root's mounts keep that cover; what of the rest is inherent.
+- [an-overtaken-rewrite-fails](an-overtaken-rewrite-fails.md): why a mount cannot order it first.
+- [finding-a-tree-unchanged](finding-a-tree-unchanged.md): listings kept by their hashes; the comparison with rsync.
 
 ## Testing
 
@@ -143,6 +158,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [load-open-loop](load-open-loop.md): issuing operations on time.
 - [load-checking-answers](load-checking-answers.md): checking millions of answers.
 - [lying-about-pins](lying-about-pins.md): the hostile servers and the simulator under pins.
+- [each-mount-test-has-a-process](each-mount-test-has-a-process.md): another test's child held descriptors; how CI was shortened.
 
 ## Reviews of the fixes
 
@@ -168,6 +184,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [attacking-zones-slow-nodes-and-caches](attacking-zones-slow-nodes-and-caches.md): a scratch file left its rule, and what held.
 - [attacking-pins](attacking-pins.md): five faults that a review of pins found.
 - [checking-the-promises-with-pins](checking-the-promises-with-pins.md): three bugs of the mount, and four tests that had become weaker.
+- [second-readings](second-readings.md): a wrong verdict with many pins, room in the journal, and scenarios that failed silently.
 
 ## Bugs and their fixes
 
@@ -545,3 +562,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A node that was admitted during an exchange hid a fork](a-node-admitted-during-an-exchange-hid-a-fork.md)
 - [A small note could fill its reader's memory](a-small-note-filled-its-readers-memory.md)
 - [A ledger that a node had kept was deleted for the next](a-kept-ledger-was-deleted-for-the-next.md)
+- [a-pause-as-long-as-the-wait](a-pause-as-long-as-the-wait.md): why a distant copy of a home starved.

@@ -32,3 +32,17 @@ Nothing was wrong or lost. The guess had been applying, and that was wrong: it t
 
 Replies and the policy no longer grow with the team, small blocks go only to their owners, and transfers have no fixed cap. What gives way now? And do a power cut and files of natural sizes meet their targets?
 Parcels begin at 16 nodes, so this takes 20, and 32 machines for the users.
+
+This was `620444e`, on hosts that took away up to 3 of a node's 8 cores. One run each, with 4,000 users.
+
+| multiple | reads | saves |
+| ---: | ---: | ---: |
+| 1 | 16 / 51 | 33 / 70 |
+| 2 | 27 / 213 | 58 / 224 |
+| 3 | 44 / 8,389 | 94 / 9,437 |
+| 5 | 231 / over 1% passed their limit | 750 / the same |
+| 1, at natural sizes, on 30,000 files | 29 / 108 | 60 / 147 |
+
+Nothing was wrong or lost. The medians held long after the p99s had gone. The mean read took 1,390 ms over the whole run, but only 232 from when its device had queued it. So the tail waited in the devices.
+
+Two runs gave nothing, both by mistakes of method. With 25,000 users and up to five times the peak, the time limit ended the run before its report. And the power cut took the nodes' keys with it, since the set-up had copied them with no sync.
