@@ -40,7 +40,7 @@ func TestAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
 
 func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
 	_, alice, bob := start(t, 1)
-	alice.apply(client.Mkdir("/d", none), alice.file("/d/old", "1"), alice.file("/d/log", ""))
+	alice.apply(client.Mkdir("/d", none), alice.file("/d/old", "1"), alice.file("/d/own", "1"), alice.file("/d/log", ""))
 	round := 0
 	writeAndCheck := func() {
 		round++
@@ -57,7 +57,7 @@ func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
 		})
 		bob.ok(err)
 		want := bob.seesAs(alice, "/d")
-		if listed != 2+round || !dir.ModTime.Equal(want.ModTime) || bob.visit("/d/log").Version != bob.seesAs(alice, "/d/log").Version {
+		if listed != 3+round || !dir.ModTime.Equal(want.ModTime) || bob.visit("/d/log").Version != bob.seesAs(alice, "/d/log").Version {
 			t.Fatalf("round %d shows something old: %d entries", round, listed)
 		}
 	}
@@ -67,6 +67,10 @@ func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
 		writeAndCheck()
 		return lease != nil && bob.visit("/d/old").Lease == lease
 	})
+	bob.apply(bob.file("/d/own", "333"))
+	if size := bob.visit("/d/own").Size; size != 3 {
+		t.Fatalf("after its own save the size is %d", size)
+	}
 	alice.apply(alice.file("/d/old", "22"))
 	if lease.Remaining() > 0 || bob.visit("/d/old").Size != 2 {
 		t.Fatal("a save of a covered file did not end the lease")

@@ -58,7 +58,7 @@ type leaseBackoff struct {
 
 // observe counts an answer that no lease covered, and may ask for one.
 func (ls *leaser) observe(call *readCall, f *state.Answer, now time.Time) {
-	if call.walks {
+	if call.walks && !ls.holdsUpTooMany(call.queries[0].Path, now) {
 		ls.observeWalk(&call.queries[0], f, now)
 		return
 	}
@@ -194,6 +194,9 @@ func (ls *leaser) observeLease(dir format.Path) {
 // backOff is called for a lease that was refused or recalled.
 func (ls *leaser) backOff(h *Hold) {
 	key, now := h.Path.Key(), time.Now()
+	if h.forWalker && h.recalled {
+		ls.chargeRecall(h, now)
+	}
 	if h.isPartial() {
 		ls.backOffPartial(h, now)
 		return

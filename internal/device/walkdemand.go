@@ -24,12 +24,29 @@ const (
 	// device go without any for four times as long as before, until it has had none for partialPardon.
 	partialRetry  = 500 * time.Millisecond
 	partialPardon = 2 * longestBackoff
+	// Below each directory of the root, a walker's leases may hold up one save in each recallEvery, after a
+	// few at once. Beyond that it must earn its leases there as any other reader does.
+	recallEvery = 10 * time.Second
+	recallBurst = 4 * recallEvery
 )
 
 // walkDemand is what the device knows of where a walker's lease would pay.
 type walkDemand struct {
 	lastWalked uint64 // the Path.Key of the last read that no lease covered
 	partial    leaseBackoff
+}
+
+// recallsKey is where backoffs has the time at which the recalls around a path are paid for.
+func recallsKey(path format.Path) uint64 { return ^path[:min(len(path), 1)].Key() }
+
+func (ls *leaser) chargeRecall(h *Hold, now time.Time) {
+	key := recallsKey(h.Path)
+	owed := max(ls.backoffs[key].until.Sub(now), 0) + recallEvery
+	ls.setBackoff(key, leaseBackoff{until: now.Add(min(owed, longestBackoff))})
+}
+
+func (ls *leaser) holdsUpTooMany(path format.Path, now time.Time) bool {
+	return ls.backoffs[recallsKey(path)].until.Sub(now) > recallBurst
 }
 
 // observeWalk counts a walker's answer that no lease covered, and may ask for one.
