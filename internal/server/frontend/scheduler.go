@@ -93,7 +93,7 @@ type voucherScheduler struct {
 	advanced    time.Time     // when the vouched head last moved, or was the tip
 	caughtUp    time.Time     // when updates last had no reason to wait for the followers
 	loner       *session      // the last that lost patience
-	holding     bool          // new updates wait for the followers
+	holding     bool          // the followers are behind: see savesWait
 
 	past    [lateAfter / tickEvery]sizeSample // at the last ticks, oldest first
 	sampled time.Time
@@ -112,6 +112,7 @@ func (f *Frontend) sample(now time.Time) {
 	f.past[len(f.past)-1], f.sampled = sizeSample{f.due, f.vouched.Size}, now
 	f.delay.tick(f.seats)
 	f.adjustPace(now)
+	f.flood.observe(f.lastItemTook+f.delay.last, now)
 	f.Ledger.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].due {
 		f.silence, f.advanced = f.silence*99/100, now

@@ -26,6 +26,7 @@ const (
 	Holder   Role = "holder"   // reads under a lease, and is idle while others write
 	Crowd    Role = "crowd"    // new files in one directory
 	Flood    Role = "flood"    // the largest updates, as fast as they go
+	Surge    Role = "surge"    // small saves that keep coming, however slow the answers
 	Builder  Role = "builder"  // one job after another, under a token
 	// These two meet hostile servers.
 	Witness        Role = "witness"
