@@ -49,6 +49,7 @@ directory meets the lease too. A random test checks this with clocks that jump, 
 - A partial lease that was taken just after a tree was written covered nothing, and stayed. It is now taken anew after twelve reads that a later cutoff would have spared.
 - Walkers first shared their count of reads with other readers, whose count stops wherever somebody writes. One test then got no lease in three minutes.
 
-**What is left.** A writer that keeps changing old files at random recalls every lease, so the reader backs off and is as slow as before.
+**What is left.** A writer that keeps changing old files at random recalls every lease, so the reader backs off: a distant `git status` did not end in 30 s. In that time it was recalled by 22 of 293 saves,
+and by 10 of 279 once its recalls were rationed. Most of those should be the ration's first burst; a longer run, and the same before these changes, were not made.
 Files in the root, protected directories and trees under another's `--writeback` have no leases. Small files' contents do not outlast a remount.
 Reading a large file was profiled and left alone: a quarter of the CPU is AES, a fifth SHA-256 and a fifth the copy into the cache, all off the reader's path.
