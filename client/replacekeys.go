@@ -1,0 +1,7 @@
+package client
+
+import "context"
+
+// ReplaceKeys gives every zone a new key, which its readers get, and the tokens that still work.
+// So revoke a leaked token first. For administrators.
+func (c *Client) ReplaceKeys(ctx context.Context) error { return c.replaceKeysInParts(ctx) }
