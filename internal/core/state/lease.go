@@ -60,7 +60,9 @@ func setInIndex(w *merkle.Walk, dir *merkle.Node, path format.Path, leaf *merkle
 
 // change finds the leases that a change could make false.
 func (x *search) change(c *format.Change) {
-	if c.Action == format.Check || x.done() {
+	token := tokenOf(x.by)
+	isOutOfScope := token != nil && !token.Admits(c)
+	if c.Action == format.Check || isOutOfScope || x.done() {
 		return
 	}
 	if c.Action == format.MakeDir || c.Action == format.EnsureDir {
