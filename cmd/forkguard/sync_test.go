@@ -17,7 +17,7 @@ line'; touch -r stamp src`)
 	s.prints("bob get -rv --delete /t out; cat out/a out/x,y.o", changes+"4\n3\n")
 	s.prints("echo 6 >out/a; touch -d tomorrow out/a; bob get -ru --json /t out | tr -d ' \\n'", `{"dry_run":false,"complete":true,"changes":[]}`)
 
-	for _, wrong := range []string{"put --delete src /t", "put -r --dry-run - /t/a </dev/null", "get --dry-run /t/a out/a", "get -rn /t -", "put -r --exclude '[a' src /t"} {
+	for _, wrong := range []string{"put --delete src /t", "put -r --dry-run - /t/a </dev/null", "get --dry-run /t/a out/a", "get -rn /t -", "put -r --exclude '[a' src /t", "put -r --delete src ."} {
 		s.exits(2, "alice "+wrong)
 	}
 	for _, wrong := range []string{"put -rn out/a /t/a", "get -rn /t/a out/a", "put -r --delete missing /t", "get -r --delete /missing out"} {

@@ -56,6 +56,9 @@ less what a file that is redirected there lacks; where not everyone is a reader,
 			if err := f.sync.check(f.recursive && !a.isStream(args[0])); err != nil {
 				return err
 			}
+			if f.sync.Delete && remote(args[1]) == "/" && args[1][0] != '/' { // as when put is typed for get
+				return usagef("%s would be the whole file system, not a local folder; to delete there, write /", printable(args[1]))
+			}
 			if !a.isStream(args[0]) {
 				return a.putLocal(cmd, args[0], args[1], f)
 			}
