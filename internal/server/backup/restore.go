@@ -211,7 +211,7 @@ func countMissing(ctx context.Context, l *ledger.Ledger, source *pack.Store) (in
 		}
 		return nil
 	}
-	walker := &reach.Walker{Visit: look, Get: func(_ context.Context, h format.Hash) ([]byte, error) {
+	walker := &reach.Walker{Visit: look, IsPurged: l.Tip().State.Policy.IsPurged, Get: func(_ context.Context, h format.Hash) ([]byte, error) {
 		block, err := source.Get(h)
 		if err != nil {
 			missing[h] = true

@@ -86,8 +86,9 @@ func (c *Census) count(ctx context.Context) (*result, error) {
 	}
 	t := &tally{counter: counter, counted: &c.counted}
 	walker := &reach.Walker{
-		Get:   t.readIndex,
-		Visit: func(hs []format.Hash) error { return t.add(ctx, hs, batchSize) },
+		Get:      t.readIndex,
+		Visit:    func(hs []format.Hash) error { return t.add(ctx, hs, batchSize) },
+		IsPurged: c.Blocks.IsPurged,
 	}
 	if err := reach.Walk(ctx, c.contents(ctx, t.readIndex), walker.ForAll); err != nil {
 		return nil, err

@@ -48,7 +48,8 @@ func (c *Collector) markLive(ctx context.Context, s *candidates) error {
 		}
 		return block, err
 	}
-	walker := &reach.Walker{Get: unlessGone, Visit: s.mark}
+	isPurged := c.Ledger.Tip().State.Policy.IsPurged
+	walker := &reach.Walker{Get: unlessGone, Visit: s.mark, IsPurged: isPurged}
 	kept := func(pace func() error, visit ledger.ContentFunc) error {
 		if err := c.Ledger.MergedBlocks(c.lastChain, visit); err != nil {
 			return err
@@ -60,7 +61,7 @@ func (c *Collector) markLive(ctx context.Context, s *candidates) error {
 		return err
 	}
 	// That of a version that is still served may come back, with a pack or from a backup, and then needs its blocks.
-	walker = &reach.Walker{Get: c.index, Visit: s.mark}
+	walker = &reach.Walker{Get: c.index, Visit: s.mark, IsPurged: isPurged}
 	err = reach.Walk(ctx, c.Ledger.ServedContents, walker.ForAll)
 	if errors.Is(err, blockrpc.ErrMissing) {
 		return fmt.Errorf("no node has the index of a file, so nothing is freed until it is back, or that version has expired "+

@@ -15,6 +15,8 @@ import (
 type Walker struct {
 	Get   func(context.Context, format.Hash) ([]byte, error)
 	Visit func([]format.Hash) error // is given the children of each index
+	// IsPurged, unless nil, reports the blocks that are gone on purpose. A purged version can be an index inside a longer one.
+	IsPurged func(format.Hash) bool
 
 	seen sync.Map
 }
@@ -30,7 +32,7 @@ const maxLevels = 16
 
 // Below visits all of a file's blocks but its root.
 func (w *Walker) Below(ctx context.Context, root format.Hash, levels uint8) error {
-	if levels < 2 || levels > maxLevels {
+	if levels < 2 || levels > maxLevels || w.IsPurged != nil && w.IsPurged(root) {
 		return nil
 	}
 	if _, seen := w.seen.LoadOrStore(index{root, levels}, nil); seen {
