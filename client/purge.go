@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ type Purge struct {
 	// Kept has the paths of the present files that hold one of the file's versions: itself, and
 	// copies that share its blocks. Those versions are left out, so that no present file is harmed.
 	Kept []string `json:"kept"`
+	// Shared are versions that another file had first. They are left out, since that file's old version would
+	// go too, and any writer of the path can have put them there. Add one to Versions to erase it.
+	Shared []PurgedVersion `json:"shared"`
 
 	path string
 }
@@ -26,19 +30,21 @@ type PurgedVersion struct {
 	Time  time.Time `json:"time"`
 	User  string    `json:"user"`
 	Size  int64     `json:"size"`
+	// FirstAt is where another file had it first, if it is among [Purge.Shared].
+	FirstAt string `json:"first_at,omitempty"`
 
 	root format.Hash
 }
 
 // PlanPurge finds the contents that any file has had at a path, and that the same files have had
-// under other names, in the history and in snapshots. It changes nothing. It reads every epoch in which
-// the path was empty, and lists the whole tree. It fails with ErrNotExist if it finds none.
+// under other names, in the history and in snapshots. It changes nothing. It reads up to all
+// of the history, and lists the whole tree. It fails with ErrNotExist if it finds none.
 func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 	s := newVersionSearch(c)
 	if err := s.run(ctx, path); err != nil {
 		return nil, fail("purge", path, err)
 	}
-	plan := &Purge{Versions: []PurgedVersion{}, Kept: []string{}, path: path}
+	plan := &Purge{Versions: []PurgedVersion{}, Kept: []string{}, Shared: []PurgedVersion{}, path: path}
 	policy := c.device.KnownPolicy()
 	for _, tags := range s.holders {
 		name, err := c.spell(ctx, policy, tags)
@@ -48,13 +54,30 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 		plan.Kept = append(plan.Kept, name)
 	}
 	for root, info := range s.versions {
-		if !s.inUse[root] && !policy.IsPurged(root) {
-			plan.Versions = append(plan.Versions, PurgedVersion{info.Epoch, info.ChangeTime, info.Writer, info.Size, root})
+		if s.inUse[root] || policy.IsPurged(root) {
+			continue
 		}
+		v := PurgedVersion{Epoch: info.Epoch, Time: info.ChangeTime, User: info.Writer, Size: info.Size, root: root}
+		first, isShared := s.earlier[root]
+		if !isShared {
+			plan.Versions = append(plan.Versions, v)
+			continue
+		}
+		var err error
+		v.FirstAt, err = c.spellAt(ctx, policy, first.path, first.epoch)
+		if errors.Is(err, ErrUnprotected) {
+			v.FirstAt, err = c.spell(ctx, policy, first.path)
+		}
+		if err != nil {
+			return nil, fail("purge", path, err)
+		}
+		plan.Shared = append(plan.Shared, v)
 	}
 	slices.Sort(plan.Kept)
 	plan.Kept = slices.Compact(plan.Kept)
-	slices.SortFunc(plan.Versions, func(a, b PurgedVersion) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	byEpoch := func(a, b PurgedVersion) int { return cmp.Compare(a.Epoch, b.Epoch) }
+	slices.SortFunc(plan.Versions, byEpoch)
+	slices.SortFunc(plan.Shared, byEpoch)
 	return plan, nil
 }
 

@@ -163,11 +163,7 @@ func TestAPurgeFindsAFileInASnapshotThatNoLogReaches(t *testing.T) {
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/first", "1"), alice.file("/leak", "22"), alice.file("/other", "other"))
 	alice.keepSnapshot("old")
 	alice.apply(client.Rename("/d/first", "/leak"), alice.file("/leak", "333"))
-	alice.ok(alice.SetRetention(alice.ctx, time.Second))
-	for end := cluster.Stats(0).Frontend.Size; cluster.Stats(0).Frontend.Horizon <= end; time.Sleep(100 * time.Millisecond) {
-		alice.apply(client.Write("/clock", nil, none))
-	}
-	alice.ok(alice.SetRetention(alice.ctx, time.Hour))
+	alice.expireHistory(cluster)
 	plan, err := alice.PlanPurge(alice.ctx, "/leak")
 	alice.ok(err)
 	alice.ok(alice.Purge(alice.ctx, plan))

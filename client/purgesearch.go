@@ -27,6 +27,7 @@ type versionSearch struct {
 	files    map[uint64]bool      // their IDs
 	inUse    map[format.Hash]bool
 	holders  []format.Path
+	earlier  map[format.Hash]use // the first by another file, of each version that has one: see searchEarlier
 
 	leads    []lead
 	followed map[lead]bool
@@ -42,7 +43,7 @@ type lead struct {
 func newVersionSearch(c *Client) *versionSearch {
 	return &versionSearch{
 		client: c, versions: map[format.Hash]Info{}, files: map[uint64]bool{}, inUse: map[format.Hash]bool{},
-		followed: map[lead]bool{}, logs: map[string][]Version{},
+		followed: map[lead]bool{}, logs: map[string][]Version{}, earlier: map[format.Hash]use{},
 	}
 }
 
@@ -71,7 +72,10 @@ func (s *versionSearch) run(ctx context.Context, path string) (err error) {
 	if len(s.versions) == 0 {
 		return because(ErrNotExist, "the history has no file with contents there")
 	}
-	return s.searchPresent(ctx)
+	if err := s.searchPresent(ctx); err != nil {
+		return err
+	}
+	return s.searchEarlier(ctx, log.Horizon)
 }
 
 func (s *versionSearch) take(info *Info) {
@@ -155,8 +159,7 @@ func (s *versionSearch) searchSnapshots(ctx context.Context, horizon uint64) err
 		if snapshot.Size == 0 || snapshot.Size >= horizon {
 			continue
 		}
-		view := &View{client: s.client, epoch: snapshot.Size}
-		err := view.walkTags(ctx, nil, func(dir format.Path, child *state.Child) bool {
+		err := s.client.walkOldTags(ctx, snapshot.Size, func(dir format.Path, child *state.Child) bool {
 			path := s.now.tags
 			isOnTheWay := len(dir) < len(path) && path.Within(dir) && path[len(dir)] == child.Tag
 			if isOnTheWay && len(dir) == len(path)-1 || s.files[uint64(child.Entry.ID)] {
@@ -181,12 +184,16 @@ func (s *versionSearch) takeChild(child *state.Child, epoch uint64) {
 	}
 }
 
-// A largeFile is a present file that may have a whole version as one of its blocks, as after an append.
-// A writer can also name any block as a version's root, in the hope of having it purged.
-type largeFile struct {
+// A use is some contents that a path had in an epoch.
+type use struct {
 	path   format.Path
 	root   format.Hash
 	levels uint8
+	epoch  uint64
+}
+
+func useBy(dir format.Path, child *state.Child, epoch uint64) use {
+	return use{append(slices.Clip(dir), child.Tag), child.Entry.Content.Root, child.Entry.Content.Levels, epoch}
 }
 
 func (s *versionSearch) searchPresent(ctx context.Context) error {
@@ -194,28 +201,33 @@ func (s *versionSearch) searchPresent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var large []largeFile
+	var large []use
 	err = view.walkTags(ctx, nil, func(dir format.Path, child *state.Child) bool {
 		if s.files[uint64(child.Entry.ID)] {
 			s.takeChild(child, view.epoch)
 		}
 		n := &child.Entry.Content
 		if _, isVersion := s.versions[n.Root]; isVersion {
-			s.inUse[n.Root] = true
-			s.holders = append(s.holders, append(slices.Clip(dir), child.Tag))
+			s.notePresent(useBy(dir, child, view.epoch), n.Root)
 		}
 		if n.Levels > 1 {
-			large = append(large, largeFile{append(slices.Clip(dir), child.Tag), n.Root, n.Levels})
+			large = append(large, useBy(dir, child, view.epoch))
 		}
 		return true
 	})
 	if err != nil {
 		return err
 	}
-	return s.searchInside(ctx, large)
+	return s.searchInside(ctx, large, s.notePresent)
 }
 
-func (s *versionSearch) searchInside(ctx context.Context, files []largeFile) error {
+func (s *versionSearch) notePresent(u use, version format.Hash) {
+	s.inUse[version] = true
+	s.holders = append(s.holders, u.path)
+}
+
+// searchInside notes each large file that has a whole version as one of its blocks, as after an append.
+func (s *versionSearch) searchInside(ctx context.Context, files []use, note func(use, format.Hash)) error {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(indexReaders)
@@ -224,11 +236,8 @@ func (s *versionSearch) searchInside(ctx context.Context, files []largeFile) err
 			found, err := s.versionsBelow(ctx, f.root, f.levels, map[format.Hash]bool{})
 			mu.Lock()
 			defer mu.Unlock()
-			for _, root := range found {
-				s.inUse[root] = true
-			}
-			if len(found) > 0 {
-				s.holders = append(s.holders, f.path)
+			for _, root := range slices.Compact(found) {
+				note(f, root)
 			}
 			return err
 		})

@@ -275,12 +275,17 @@ func (c *Client) HasRuleInside(ctx context.Context, dir string) (bool, error) {
 
 // spell turns tags back into names, by reading each entry on the way.
 func (c *Client) spell(ctx context.Context, p *state.Policy, tags format.Path) (string, error) {
+	return c.spellAt(ctx, p, tags, 0)
+}
+
+// spellAt is spell by the names in an epoch, or in the present if that is 0.
+func (c *Client) spellAt(ctx context.Context, p *state.Policy, tags format.Path, epoch uint64) (string, error) {
 	spelt := "/"
 	for i, tag := range tags {
 		name := "?"
 		zone, err := c.keys.zone(ctx, p, p.Zone(tags[:i]))
 		if err == nil {
-			reading, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: tags[:i+1]}}})
+			reading, err := c.device.Read(ctx, device.ReadRequest{At: epoch, Queries: []format.Query{{Kind: format.Stat, Path: tags[:i+1]}}})
 			if err != nil {
 				return "", err
 			}

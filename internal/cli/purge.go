@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,7 +16,7 @@ import (
 
 func init() { register(groupHistory, newPurge) }
 
-type purgeFlags struct{ isConfirmed, keepPresent, asJSON bool }
+type purgeFlags struct{ isConfirmed, keepPresent, keepShared, eraseShared, asJSON bool }
 
 func newPurge(a *app) *cobra.Command {
 	var flags purgeFlags
@@ -30,12 +31,18 @@ It does not reach old backups, or devices that have read the file: replace any s
 	cmd.ValidArgsFunction = a.complete(remoteArg)
 	cmd.Flags().BoolVar(&flags.isConfirmed, "yes", false, "carry the plan out")
 	cmd.Flags().BoolVar(&flags.keepPresent, "keep-present", false, "go on though present files hold some versions, and keep those")
+	cmd.Flags().BoolVar(&flags.keepShared, "keep-shared", false, "go on though other files had some versions first, and keep those")
+	cmd.Flags().BoolVar(&flags.eraseShared, "erase-shared", false, "erase those too, also from the other files' history")
+	cmd.MarkFlagsMutuallyExclusive("keep-shared", "erase-shared")
 	cmd.Flags().BoolVar(&flags.asJSON, "json", false, "print one JSON object")
 	return cmd
 }
 
 func (a *app) purge(ctx context.Context, c *client.Client, path string, flags purgeFlags) error {
 	plan, err := c.PlanPurge(ctx, path)
+	if err == nil && flags.eraseShared {
+		plan.Versions = append(plan.Versions, plan.Shared...)
+	}
 	if err == nil {
 		err = a.printPurge(plan, flags.asJSON)
 	}
@@ -45,6 +52,9 @@ func (a *app) purge(ctx context.Context, c *client.Client, path string, flags pu
 	case len(plan.Kept) > 0 && !flags.keepPresent:
 		return fmt.Errorf("nothing is purged, since present files hold some of the versions: %s; remove them, or give --keep-present",
 			printable(strings.Join(plan.Kept, ", ")))
+	case len(plan.Shared) > 0 && !flags.keepShared && !flags.eraseShared:
+		return fmt.Errorf("nothing is purged, since other files had some of the versions first, and would lose them from their history: %s; "+
+			"give --keep-shared or --erase-shared", printable(firstHolders(plan.Shared)))
 	case len(plan.Versions) == 0:
 		a.say("There is nothing left to purge.")
 		return nil
@@ -56,6 +66,15 @@ func (a *app) purge(ctx context.Context, c *client.Client, path string, flags pu
 	}
 	a.say("Purged. Each node erases these versions as it hears of this. Old backups and devices may still have them.")
 	return nil
+}
+
+func firstHolders(shared []client.PurgedVersion) string {
+	var paths []string
+	for _, v := range shared {
+		paths = append(paths, v.FirstAt)
+	}
+	slices.Sort(paths)
+	return strings.Join(slices.Compact(paths), ", ")
 }
 
 func (a *app) printPurge(plan *client.Purge, asJSON bool) error {

@@ -32,3 +32,11 @@ node restore >$T/out 2>&1 && ! grep -qi warning $T/out || bug "the restore says:
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 fails "purged" as bob cat --at small /d/leak
 as carol check / || bug "the restored cluster lacks a file"
+
+# The second put sends no block, so both files have one root.
+head -c 300K /dev/urandom >$T/release
+as bob put $T/release /release && as alice snapshot add v1 >/dev/null && as bob put $T/release /copy && as bob rm /release /copy || exit 2
+fails "would lose them from their history: /release;" as alice purge --yes /copy
+as alice purge --yes --keep-shared /copy && as carol cat --at v1 /release | cmp - $T/release || bug "a purge has harmed another file's snapshot"
+as alice purge --yes --erase-shared /copy >/dev/null || exit 2
+fails "purged" as carol cat --at v1 /release
