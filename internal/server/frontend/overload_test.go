@@ -11,34 +11,39 @@ import (
 
 func TestClientsLeaveASickNodeButNotABusyOne(t *testing.T) {
 	for _, c := range []struct {
-		name       string
-		othersTake uint32 // ms, up from 2
-		wereSlow   format.NodeID
-		leave      bool
+		name           string
+		othersTake     uint32 // ms, up from 2
+		wereSlow       format.NodeID
+		windows, leave int
 	}{
-		{"it alone is slow", 2, 0, true},
-		{"the others have no room", 100, 0, false},
-		{"the others were slow a moment ago", 2, 4, false},
+		{"it alone is slow", 2, 0, 10, 127 * firstEvacuees},
+		{"it is slow for a moment", 2, 0, 4, firstEvacuees},
+		{"the others have no room", 100, 0, 10, 0},
+		{"the others were slow a moment ago", 2, 4, 10, 0},
 	} {
 		f, now := bareFront(), time.Now()
 		f.Logger = slog.New(slog.DiscardHandler)
 		f.Broadcast = func(PeerMsg) {}
 		f.health.peers = map[format.NodeID]peerLatency{}
-		window := func(own time.Duration, others uint32, slow format.NodeID) {
+		window := func(own time.Duration, others uint32, slow format.NodeID) int {
 			now = now.Add(latencyWindow)
 			for node := format.NodeID(1); node <= 4; node++ {
 				f.health.hear(LatencyMsg{Node: node, ItemMicros: 1000 * others, Slow: node <= slow}, now)
 			}
 			f.health.items.add(own, latencyWindow)
-			f.endLatencyWindow(now)
+			return f.endLatencyWindow(now)
 		}
 		now = now.Add(time.Hour)
 		window(2*time.Millisecond, 2, c.wereSlow)
-		for range slowStrikes {
-			window(time.Second, c.othersTake, 0)
+		leave := 0
+		for range c.windows {
+			leave += window(time.Second, c.othersTake, 0)
 		}
-		if leave := now.Before(f.health.slowUntil); leave != c.leave {
-			t.Errorf("%s: its clients leave: %v", c.name, leave)
+		for range 10 {
+			leave += window(2*time.Millisecond, 2, 0)
+		}
+		if leave != c.leave {
+			t.Errorf("%s: %d clients leave, want %d", c.name, leave, c.leave)
 		}
 	}
 }

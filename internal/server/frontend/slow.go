@@ -24,8 +24,9 @@ const (
 	slowStrikes = 8
 	// A node with no clients has no items to time. So it is taken to be well again after this long.
 	slowFor = 5 * time.Second
-	// evacuateAtOnce is how many clients a slow node sends away for each tickEvery that has passed.
-	evacuateAtOnce = 16
+	// A slow node sends away firstEvacuees in a window, and twice as many in each further slow one.
+	// It stops in any window whose items were in time. So a passing backlog moves few clients.
+	firstEvacuees, mostEvacuees = 16, 1024
 	// The median node has room if its items take at most roomMargin longer than at best.
 	// That best rises by bestRise in each window, as the leader may now be further away.
 	roomMargin = 50 * time.Millisecond
@@ -57,6 +58,7 @@ type health struct {
 
 	peers      map[format.NodeID]peerLatency
 	strikes    int
+	evacuees   int // in the last slow window
 	slowUntil  time.Time
 	bestMedian time.Duration // of the others' items
 }
@@ -120,14 +122,12 @@ func (f *Frontend) checkHealth(status LogStatus, now time.Time) {
 	}
 	if now.Sub(h.windowBegan) >= latencyWindow {
 		f.pressure.endWindow()
-		f.endLatencyWindow(now)
-	}
-	if now.Before(h.slowUntil) {
-		f.evacuate(evacuateAtOnce*int(max(elapsed/tickEvery, 1)), now)
+		f.evacuate(f.endLatencyWindow(now), now)
 	}
 }
 
-func (f *Frontend) endLatencyWindow(now time.Time) {
+// endLatencyWindow returns how many clients are to go.
+func (f *Frontend) endLatencyWindow(now time.Time) int {
 	h := &f.health
 	h.windowBegan = now
 	own := LatencyMsg{f.Self, h.stalls.takeMicros(), h.items.takeMicros(), h.strikes == slowStrikes}
@@ -150,18 +150,24 @@ func (f *Frontend) endLatencyWindow(now time.Time) {
 	isWorse := isFarWorse(own.StallMicros, stalls) || isFarWorse(own.ItemMicros, items)
 	if !isWorse || f.start.isSettling(now) {
 		h.strikes = max(h.strikes-1, 0)
-		return
+		h.evacuees /= 2
+		if own.ItemMicros == 0 && now.Before(h.slowUntil) {
+			return firstEvacuees
+		}
+		return 0
 	}
 	h.strikes = min(h.strikes+2, slowStrikes)
 	areFew := latelySlow <= (len(f.tip.State.Policy.Nodes)-1)/3
 	if h.strikes < slowStrikes || !othersHaveRoom || !areFew {
-		return
+		return 0
 	}
 	if now.After(h.slowUntil) {
 		f.Logger.Warn("this node is much slower than the others, so its clients are sent to them",
 			"stalls", time.Duration(own.StallMicros)*time.Microsecond, "ordering", time.Duration(own.ItemMicros)*time.Microsecond)
 	}
 	h.slowUntil = now.Add(slowFor)
+	h.evacuees = min(max(2*h.evacuees, firstEvacuees), mostEvacuees)
+	return h.evacuees
 }
 
 // noteMedian takes the time of the median node's items, and reports whether that node has room.
