@@ -12,6 +12,28 @@ import (
 	"forkguard.dev/forkguard/internal/access/mount"
 )
 
+// beginRewrite opens and truncates a file on Alice's mount.
+func beginRewrite(t *testing.T, a, at string, isNew, linked bool) *os.File {
+	if !isNew {
+		write(t, a+at, "old")
+	}
+	if linked {
+		check(t, os.Link(a+at, a+at+".link"))
+	}
+	check(t, fsync(a))
+	return open(t, a+at, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+}
+
+// overtakeRewrite saves Bob's version under a lock, and returns where the file then is.
+func overtakeRewrite(t *testing.T, b, at string, renames bool) string {
+	underOtherLock(t, b, func() { write(t, b+at, "Bob") })
+	if !renames {
+		return at
+	}
+	check(t, os.Rename(b+at, b+at+".1"))
+	return at + ".1"
+}
+
 // Alice opens her output, and writes once she has been told, by ssh or a marker file, that Bob has saved his.
 func TestARewriteThatWritesAfterALockedOneIsSavedOrFails(t *testing.T) {
 	for mode, options := range modes {
@@ -32,20 +54,9 @@ func TestARewriteThatWritesAfterALockedOneIsSavedOrFails(t *testing.T) {
 		} {
 			t.Run(mode+" "+name, func(t *testing.T) {
 				at, hers := "/"+name, strings.Repeat("A", c.size)
-				if !c.isNew {
-					write(t, a+at, "old")
-				}
-				if c.linked {
-					check(t, os.Link(a+at, a+at+".link"))
-				}
-				check(t, fsync(a))
-				alice := open(t, a+at, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+				alice := beginRewrite(t, a, at, c.isNew, c.linked)
 				writeAt(t, alice, c.header, 0)
-				underOtherLock(t, b, func() { write(t, b+at, "Bob") })
-				if c.renamed {
-					check(t, os.Rename(b+at, b+at+".1"))
-					at += ".1"
-				}
+				at = overtakeRewrite(t, b, at, c.renamed)
 				if c.marker {
 					write(t, b+"/done", "yes")
 					wantFile(t, a+"/done", "yes")
@@ -60,6 +71,38 @@ func TestARewriteThatWritesAfterALockedOneIsSavedOrFails(t *testing.T) {
 				check(t, fsync(a))
 				wantFile(t, a+at, want)
 				wantFile(t, b+at, want)
+			})
+		}
+	}
+}
+
+// Alice has written all of her version when Bob saves his.
+func TestARewriteThatWroteBeforeALockedOneFailsAndLeavesItAlone(t *testing.T) {
+	for mode, options := range modes {
+		a, b := twoMounts(t, options, mount.Options{})
+		for name, c := range map[string]struct {
+			size                   int
+			isNew, linked, renamed bool
+		}{
+			"small":   {size: 1},
+			"large":   {size: 3 << 20},
+			"new":     {size: 20, isNew: true},
+			"linked":  {size: 20, linked: true},
+			"renamed": {size: 20, renamed: true},
+		} {
+			t.Run(mode+" "+name, func(t *testing.T) {
+				at := "/" + name
+				alice := beginRewrite(t, a, at, c.isNew, c.linked)
+				writeAt(t, alice, strings.Repeat("A", c.size), 0)
+				at = overtakeRewrite(t, b, at, c.renamed)
+				his := lstat(t, b+at)
+				wantErr(t, alice.Close(), unix.EIO)
+				check(t, fsync(a))
+				wantFile(t, a+at, "Bob")
+				wantFile(t, b+at, "Bob")
+				if now := lstat(t, b+at); now.Mtim != his.Mtim || now.Ino != his.Ino {
+					t.Errorf("his file was %+v, and is %+v", his, now)
+				}
 			})
 		}
 	}
@@ -108,6 +151,16 @@ func TestAnOvertakenRewriteReplacesAllOrNothing(t *testing.T) {
 		writeAt(t, alice, "anew", 0)
 		check(t, alice.Close())
 		wantFile(t, b+"/rest", "anew")
+	})
+	t.Run("its mode fails with it", func(t *testing.T) {
+		alice := overtaken(t, "/mode", "A")
+		hisMode := lstat(t, b+"/mode").Mode
+		check(t, alice.Chmod(0o600))
+		wantErr(t, alice.Close(), unix.EIO)
+		wantFile(t, b+"/mode", his)
+		if here, there := lstat(t, a+"/mode").Mode, lstat(t, b+"/mode").Mode; here != hisMode || there != hisMode {
+			t.Errorf("the mode is %o here, and %o there", here, there)
+		}
 	})
 	t.Run("it wrote before his save", func(t *testing.T) {
 		alice := overtaken(t, "/early", "Alice's longer text")

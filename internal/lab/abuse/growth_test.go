@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -18,17 +19,41 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
-// addBallast adds up to 40 MB to the tree.
-func addBallast(ctx context.Context, c *client.Client) (err error) {
+// addBallast adds 800 KB to the tree.
+func addBallast(ctx context.Context, c *client.Client, part int) error {
 	ballast := client.Attr{Xattrs: map[string][]byte{"user.x": make([]byte, 8000)}}
-	for i := 0; err == nil && i < 50; i++ {
-		var changes []client.Change
-		for j := range 100 {
-			changes = append(changes, client.Write(fmt.Sprint("/a", i, "-", j), nil, ballast))
-		}
-		_, err = c.Apply(ctx, changes...)
+	var changes []client.Change
+	for i := range 100 {
+		changes = append(changes, client.Write(fmt.Sprint("/a", part, "-", i), nil, ballast))
 	}
+	_, err := c.Apply(ctx, changes...)
 	return err
+}
+
+// awaitRoom returns once the tree is well within its memory.
+func awaitRoom(t *testing.T, ctx context.Context, c *inproc.Cluster) {
+	for c.Stats(0).Frontend.TreeNearlyFull {
+		_, err := c.Client("alice").Stat(ctx, "/a0-1")
+		must(t, "alice finds what was saved", err)
+	}
+}
+
+// A burst can outrun the writing of pages. It is then refused, but only until that has caught up.
+func TestATreeThatOutgrowsANodesMemoryStaysWithinIt(t *testing.T) {
+	c := inproc.Start(t, 1, "alice", "bob", "carol", "mallory")
+	c.TreeMemory = 8 << 20
+	c.Restart(0)
+	ctx, mallory := within(t, 3*patience), c.Client("mallory")
+	for part := range 12 {
+		err := addBallast(ctx, mallory, part)
+		for errors.Is(err, client.ErrNoSpace) {
+			time.Sleep(100 * time.Millisecond)
+			err = addBallast(ctx, mallory, part)
+		}
+		must(t, "mallory adds more than fits", err)
+	}
+	awaitRoom(t, ctx, c)
+	work(t, c)
 }
 
 // Only a node that cannot write the tree's pages runs out of memory for it.
@@ -39,18 +64,19 @@ func TestAUserCannotGrowTheTreeBeyondANodesMemory(t *testing.T) {
 	obstacle := filepath.Join(c.NodeDir(0), "data", "ledger", "tree.pages")
 	must(t, "a folder takes the place of the pages", os.Mkdir(obstacle, 0o700))
 	ctx, mallory := within(t, 3*patience), c.Client("mallory")
-	if err := addBallast(ctx, mallory); !errors.Is(err, client.ErrNoSpace) || c.Stats(0).Trouble() == "" {
+	var err error
+	for part := 0; err == nil && part < 50; part++ {
+		err = addBallast(ctx, mallory, part)
+	}
+	if !errors.Is(err, client.ErrNoSpace) || c.Stats(0).Trouble() == "" {
 		t.Fatalf("mallory is told %v, and the operator %q", err, c.Stats(0).Trouble())
 	}
 	work(t, c)
-	_, err := mallory.Apply(ctx, client.Remove("/a0-0"))
+	_, err = mallory.Apply(ctx, client.Remove("/a0-0"))
 	must(t, "mallory removes a file", err)
 	must(t, "alice revokes", c.Client("alice").Revoke(ctx, "mallory"))
 	must(t, "the operator makes way", os.Remove(obstacle))
-	for c.Stats(0).Frontend.TreeNearlyFull {
-		_, err := c.Client("alice").Stat(ctx, "/a0-1")
-		must(t, "alice finds what was saved", err)
-	}
+	awaitRoom(t, ctx, c)
 	c.Restart(0)
 	work(t, c)
 }
