@@ -52,8 +52,9 @@ The same script ran on go-fuse 2.12.1's loopback, with Bob's changes made in its
 | Forkguard, with no list of namespaces | **the cover goes** | **the cover goes** |
 | Forkguard, with the list | the cover stays | the cover stays |
 
-**The rename is inherent for a FUSE file system that does not know of the cover.** The requests are the same with and without one (`TestNoRequestTellsOfACoverInAnotherNamespace`), so the answers must be.
-The only true answer for the old name is a miss, and on a miss the kernel detaches all mounts below it.
+**The rename is not inherent, though we first argued so.** The requests are the same with and without a cover (`TestNoRequestTellsOfACoverInAnotherNamespace`), so the answers must be.
+On a miss the kernel detaches all mounts below the old name, and we took a miss for the only true answer. But the mount can move the directory first, as it does for a cover that it knows of, and that needs no knowledge.
+A trial did so for every renamed directory, and kept the container's cover in three runs of three. It was not adopted: the first call on the old name then takes a second and fails with `EINTR`, also on mounts with no container.
 
 **The edit is not inherent in FUSE.** It follows from our promise that a descriptor keeps its version. An inode has one size and one set of pages, so the new version needs a second inode, and that detaches the cover.
 The loopback keeps the cover by making no such promise.
