@@ -350,17 +350,21 @@ func MayReachOtherNames(c *format.Change) bool {
 }
 
 // LinkedNames returns the names of linked files that a structure would rewrite. It
-// makes the changes to find out, but only if one of them meets a link.
+// makes the changes to find out, but only if one of them makes or meets a link.
 func (s *State) LinkedNames(w *merkle.Walk, by *format.Structure) []format.Path {
 	limit := w.Cost() + MaxCost
 	for i := 0; i < len(by.Update.Changes) && w.Cost() <= limit; i++ {
 		c := &by.Update.Changes[i]
-		if MayReachOtherNames(c) && (s.isLinked(w, c.Path) || s.isLinked(w, c.To)) {
+		if c.Action == format.HardLink || s.meetsLink(w, c) {
 			ed, _ := s.edit(w, &by.Update, format.NewStamp(by.Device, by.Counter, 0), tokenOf(by))
 			return ed.linked
 		}
 	}
 	return nil
+}
+
+func (s *State) meetsLink(w *merkle.Walk, c *format.Change) bool {
+	return MayReachOtherNames(c) && (s.isLinked(w, c.Path) || s.isLinked(w, c.To))
 }
 
 // isLinked reports whether a path holds a linked file, or a directory that leads to

@@ -128,6 +128,32 @@ func TestNothingThatAPartialLeaseCoversEverChanges(t *testing.T) {
 	}
 }
 
+// A node recalls only what BlockingHolds names. An update that met any other lease would wait for as long as that is renewed.
+func TestEveryPartialLeaseInTheWayCanBeRecalled(t *testing.T) {
+	paths := []string{"out", "a/x", "a/y", "a/x/x", "a/x/y", "a/y/x", "out/x"}
+	refused := 0
+	for seed := range uint64(100) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		w := newPartialWorld(t)
+		w.expect(format.OK, w.updateAt(cutoff, fx.Do(format.MakeDir, "a")))
+		w.expect(format.OK, w.renewal(1, partialLease("a", cutoff)))
+		for range 40 {
+			o := w.randomUpdate(r, paths)
+			named := w.obstacles(o)
+			if w.epoch(o)[0].Status != format.Leased {
+				continue
+			}
+			refused++
+			if named == 0 {
+				t.Fatalf("seed %d: no lease is named for %+v", seed, o.Update)
+			}
+		}
+	}
+	if refused < 100 {
+		t.Fatalf("only %d updates met the lease", refused)
+	}
+}
+
 func (w *world) wantKept(before *world, path, cause string) {
 	for _, kind := range []format.QueryKind{format.Stat, format.List} {
 		q := &format.Query{Kind: kind, Path: fx.Path(path), Limit: format.MaxPage}
