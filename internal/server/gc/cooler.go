@@ -39,7 +39,7 @@ type Cooler struct {
 	Propose func(item []byte) error
 	Barrier func() (uint64, error) // as for a Collector
 	// Vouched returns the size that enough users have vouched for. What comes later stays
-	// warm, since a device may have to replay that before it can work.
+	// warm until it expires, since a device may have to replay that before it can work.
 	Vouched func() uint64
 	WarmFor time.Duration
 	Logger  *slog.Logger
@@ -85,7 +85,7 @@ func (c *Cooler) report(ctx context.Context, err error) {
 // due returns the size up to which this node should make runs now, or 0.
 func (c *Cooler) due() uint64 {
 	now := time.Now()
-	c.seen = append(c.seen, moment{now, min(c.Ledger.Saved(), c.Vouched())})
+	c.seen = append(c.seen, moment{now, min(c.Ledger.Saved(), max(c.Vouched(), c.Ledger.Horizon()))})
 	for len(c.seen) > 1 && now.Sub(c.seen[1].time) >= c.WarmFor {
 		c.seen = c.seen[1:]
 	}

@@ -110,8 +110,9 @@ const (
 type runDraft struct {
 	Span
 	epochs, tallies []cold.Record
-	logs            []Span // the undo logs that cover it
+	logs            []cold.Records // the undo logs that cover it
 	bytes           int
+	isFinal         bool // it cannot grow, however long its maker waits
 }
 
 // MakeRun stores the oldest warm history, up to a checkpoint of at most a size. It returns nil, and stores
@@ -120,7 +121,7 @@ func (l *Ledger) MakeRun(by uint64, least int, out cold.Sink) (*Cooling, error) 
 	g := &Cooling{Checked: l.Tip().Size()}
 	limits := l.Limits()
 	d, err := l.draftRun(Span{limits.warmFrom(), min(by, l.Saved(), g.Checked)})
-	if err != nil || len(d.logs) == 0 || d.bytes < least && len(d.logs) < coldRunCheckpoints {
+	if err != nil || len(d.logs) == 0 || d.bytes < least && !d.isFinal {
 		return nil, err
 	}
 	g.Link.Stretch = cold.Stretch{From: d.From, To: d.To}
@@ -146,8 +147,12 @@ func (l *Ledger) MakeRun(by uint64, least int, out cold.Sink) (*Cooling, error) 
 }
 
 func (l *Ledger) draftRun(within Span) (*runDraft, error) {
+	unreplayed := l.wanted.Load().unreplayed
+	if s, _ := unreplayed.from(within.From); s.From == within.From {
+		return l.draftBridge(s)
+	}
 	d := &runDraft{Span: Span{within.From, within.From}}
-	for lastTally := 0; d.To < within.To && d.bytes < coldRunBytes && len(d.logs) < coldRunCheckpoints; {
+	for lastTally := 0; d.To < within.To && d.bytes < coldRunBytes && !d.isFinal; {
 		if next, err := l.checkpointFrom(d.To + 1); err != nil || next > within.To {
 			return d, err
 		}
@@ -155,7 +160,8 @@ func (l *Ledger) draftRun(within Span) (*runDraft, error) {
 		if err != nil {
 			return nil, err
 		}
-		d.logs = append(d.logs, log)
+		d.logs = append(d.logs, l.storedUndo(log, cold.Keys{}))
+		d.isFinal = len(d.logs) == coldRunCheckpoints || unreplayed.has(log.To)
 		if d.bytes-lastTally >= tallyEveryBytes {
 			var tally format.Tally
 			err = l.getIfAny(key(keyTally, d.To), &tally)
@@ -199,10 +205,6 @@ func (l *Ledger) isTrueHeader(h *format.Header, number uint64) bool {
 
 // storeUndo writes a run's other tables.
 func (l *Ledger) storeUndo(d *runDraft, link *cold.Link, out cold.Sink) error {
-	var logs []cold.Records
-	for _, s := range d.logs {
-		logs = append(logs, l.storedUndo(s, cold.Keys{}))
-	}
 	changes, files := out.NewSplitter(), out.NewTable()
 	var dropped droppedFiles
 	var records uint64
@@ -211,7 +213,7 @@ func (l *Ledger) storeUndo(d *runDraft, link *cold.Link, out cold.Sink) error {
 		dropped = dropped[:0]
 		records++
 	}
-	err := cold.EachChange(cold.Interleave(logs...), func(c cold.Change) error {
+	err := cold.EachChange(cold.Interleave(d.logs...), func(c cold.Change) error {
 		if c.Epoch < d.From {
 			return nil
 		}

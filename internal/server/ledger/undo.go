@@ -51,6 +51,21 @@ func (u *undoLog) add(c cold.Change) {
 	u.buf = u.buf[:c.RecordBytes()]
 }
 
+func (u *undoLog) sort() {
+	slices.SortFunc(u.records, func(a, b cold.Record) int { return bytes.Compare(a.Key, b.Key) })
+}
+
+func (u *undoLog) inOrder() cold.Records {
+	u.sort()
+	return func(yield func(cold.Record, error) bool) {
+		for _, r := range u.records {
+			if !yield(r, nil) {
+				return
+			}
+		}
+	}
+}
+
 // A leafSide is a leaf before or after an epoch. T is a trie, and its zero value the empty one.
 type leafSide[T comparable] struct {
 	record   []byte // empty if there is no leaf
@@ -63,7 +78,8 @@ type trieComparer[T comparable] func(tries [2]T, visit func(format.Tag, *[2]leaf
 // An epochDiffer adds one epoch after another to a log.
 type epochDiffer[T comparable] struct {
 	*undoLog
-	compare trieComparer[T]
+	compare      trieComparer[T]
+	listsEmptied bool // for a log that is not stored beside its checkpoint: see emptied
 
 	number  uint64
 	dirs    map[format.Stamp][2]T // whose children differ, as far as is known
@@ -129,7 +145,7 @@ func (d *epochDiffer[T]) compareDir(dir format.Stamp, tries [2]T) {
 	if tries[0] == tries[1] {
 		return
 	}
-	isEmptied := tries[1] == empty && !d.touched[dir]
+	isEmptied := tries[1] == empty && !d.touched[dir] && !d.listsEmptied
 	d.touched[dir] = true
 	if isEmptied {
 		d.emptied[dir] = d.number
@@ -248,10 +264,14 @@ func undoOfVersions(before *Epoch, epochs []*Epoch) (*undoLog, error) {
 	return d.undoLog, nil
 }
 
-// undoByReplay returns the log of stored epochs that follow a checkpoint. It is far slower.
-func (l *Ledger) undoByReplay(s Span) (*undoLog, error) {
-	d := newEpochDiffer[*merkle.Node]()
-	var failure error
+// A viewDiffer is an epochDiffer for states that are not in the tries.
+type viewDiffer struct {
+	*epochDiffer[*merkle.Node]
+	failure error
+}
+
+func newViewDiffer() *viewDiffer {
+	d := &viewDiffer{epochDiffer: newEpochDiffer[*merkle.Node]()}
 	d.compare = func(tries [2]*merkle.Node, visit func(format.Tag, *[2]leafSide[*merkle.Node])) {
 		var w merkle.Walk
 		merkle.Compare([2]*merkle.Walk{&w, &w}, tries, nil, func(before, after *merkle.Node) bool {
@@ -268,13 +288,23 @@ func (l *Ledger) undoByReplay(s Span) (*undoLog, error) {
 			visit(cmp.Or(before, after).Tag(), &sides)
 			return true
 		})
-		failure = cmp.Or(failure, w.Err())
+		d.failure = cmp.Or(d.failure, w.Err())
 	}
+	return d
+}
+
+func (d *viewDiffer) addViews(e *Epoch, before, after *View) {
+	d.addEpoch(e, [2]format.Vector{before.Vector, after.Vector}, [2]*merkle.Node{before.Files, after.Files}, [2]*merkle.Node{before.Registry, after.Registry})
+}
+
+// undoByReplay returns the log of stored epochs that follow a checkpoint. It is far slower.
+func (l *Ledger) undoByReplay(s Span) (*undoLog, error) {
+	d := newViewDiffer()
 	before, err := l.checkpointBefore(s.From)
 	if err != nil || before.Header.Size() != s.From {
 		return nil, cmp.Or(err, errPruned)
 	}
-	for number := s.From; number < s.To && failure == nil; number++ {
+	for number := s.From; number < s.To && d.failure == nil; number++ {
 		e, err := l.readEpoch(number)
 		if err != nil {
 			return nil, err
@@ -283,10 +313,10 @@ func (l *Ledger) undoByReplay(s Span) (*undoLog, error) {
 		if err != nil {
 			return nil, err
 		}
-		d.addEpoch(e, [2]format.Vector{before.Vector, after.Vector}, [2]*merkle.Node{before.Files, after.Files}, [2]*merkle.Node{before.Registry, after.Registry})
+		d.addViews(e, before, after)
 		before = after
 	}
-	return d.undoLog, failure
+	return d.undoLog, d.failure
 }
 
 var errPruned = errors.New("the checkpoint has just been pruned")

@@ -39,7 +39,7 @@ func (b *batch) putUndo(from *Epoch, epochs []*Epoch) error {
 
 func (b *batch) putUndoLog(u *undoLog, s Span) {
 	b.put(key(keyUndo, s.To, undoStart), integer(&s.From))
-	slices.SortFunc(u.records, func(a, b cold.Record) int { return bytes.Compare(a.Key, b.Key) })
+	u.sort()
 	var page []byte
 	for i, r := range u.records {
 		page = cold.AppendRecord(page, r)
