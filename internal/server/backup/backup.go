@@ -4,6 +4,8 @@
 //
 //	ledger   the state and the warm history, as of one epoch
 //	blocks   one copy of every block that those refer to, cold history included
+//
+// While that ledger lacks cold history, the last one that did not stays beside it: see wholeLedger.
 package backup
 
 import (
@@ -89,7 +91,7 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	}
 	defer func() { err = cmp.Or(err, store.Close()) }()
 	endpoint, fresh := wire.NewEndpoint(j.Key, nil), options(j.Dir, "ledger.new")
-	previous, err := j.previousHead()
+	previous, err := j.previous(store)
 	if err != nil {
 		return s, err
 	}
@@ -107,7 +109,7 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	members := l.Tip().State.Policy.Nodes
 	c.source = blockrpc.NewClient(endpoint, func() []format.Node { return members })
 	defer c.source.Close()
-	if previous != nil && !l.Contains(*previous) {
+	if previous != nil && !l.Contains(previous.Head) {
 		err := fmt.Errorf("the cluster's history of %d epochs does not go on from the %d in %s, which is left as it was: "+
 			"if the cluster has lost data, restore it from there; if it was taken back on purpose, back it up to a new folder",
 			l.Tip().Size(), previous.Size, j.Dir)
@@ -127,15 +129,23 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	if err = cmp.Or(err, l.Close(), store.Sync()); err != nil {
 		return s, err
 	}
+	if !hasCold && previous != nil && previous.hasCold {
+		if err := j.keepWhole(previous.dir); err != nil {
+			return s, err
+		}
+	}
 	if err := replace(filepath.Join(j.Dir, "ledger"), fresh.Dir); err != nil {
 		return s, err
 	}
 	if s.Lacks != "" { // nothing says which blocks that part needs
-		return s, fmt.Errorf("%w that no node gave: %s", ErrIncomplete, s.Lacks)
+		return s, fmt.Errorf("%w that no node gave: %s%s", ErrIncomplete, s.Lacks, j.wholeAdvice())
 	}
 	if !hasCold {
 		s.Lacks = coldLack
-		return s, fmt.Errorf("%w that no node gave: %w", ErrIncomplete, errMayBeFreed)
+		return s, fmt.Errorf("%w that no node gave: %w%s", ErrIncomplete, errMayBeFreed, j.wholeAdvice())
+	}
+	if err := os.RemoveAll(filepath.Join(j.Dir, wholeLedger)); err != nil {
+		return s, err
 	}
 	for info := range store.All() {
 		store.Drop(info.Hash, c.began)
@@ -156,31 +166,38 @@ func (j *Job) compact(ctx context.Context, store *pack.Store, isPurged func(form
 }
 
 // finishedLedger returns where the ledger of the last finished backup is, or an error that is fs.ErrNotExist.
-func (j *Job) finishedLedger() (ledger.Options, error) {
-	o := options(j.Dir, "ledger")
-	_, err := os.Stat(o.Dir)
-	if errors.Is(err, fs.ErrNotExist) { // replace may have been cut short
-		o = options(j.Dir, "ledger.old")
-		_, err = os.Stat(o.Dir)
+func (j *Job) finishedLedger() (o ledger.Options, err error) {
+	for _, name := range []string{"ledger", "ledger.old", wholeLedger} { // a change of ledgers may have been cut short
+		o = options(j.Dir, name)
+		if _, err = os.Stat(o.Dir); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
 	}
 	return o, err
 }
 
-// previousHead returns how far the last finished backup goes, or nil if there is none.
-func (j *Job) previousHead() (*format.Head, error) {
+type finishedBackup struct {
+	format.Head
+	dir     string // of its ledger
+	hasCold bool   // all blocks of its cold history
+}
+
+// previous returns the last finished backup, or nil if there is none.
+func (j *Job) previous(store *pack.Store) (*finishedBackup, error) {
 	o, err := j.finishedLedger()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	var l *ledger.Ledger
 	if err == nil {
+		o.Blocks = coldBlocksIn(store)
 		l, err = ledger.Open(o, j.Genesis)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot tell what the backup in %s holds, so it is left as it was; use a new folder: %w", j.Dir, err)
 	}
-	head := l.Head(l.Tip().Size())
-	return &head, errors.Join(l.Err(), l.Close())
+	found := &finishedBackup{l.Head(l.Tip().Size()), o.Dir, hasColdIn(store, l)}
+	return found, errors.Join(l.Err(), l.Close())
 }
 
 // replace leaves the old ledger as dir.old if it is cut short.

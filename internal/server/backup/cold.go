@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,4 +63,34 @@ func coldBlocksIn(source *pack.Store) ledger.BlockFunc {
 		}
 		return block, nil
 	}
+}
+
+// hasColdIn reports whether a backup has every block of a ledger's cold history.
+func hasColdIn(store *pack.Store, l *ledger.Ledger) bool {
+	err := l.ColdBlocks(func(h format.Hash, _ uint8) error {
+		if !store.Claim(h, time.Time{}) {
+			return cold.ErrLost
+		}
+		return nil
+	})
+	return err == nil
+}
+
+// wholeLedger is the folder of the last ledger that had all of its cold history. Old states are undone from later
+// ones, so a newer ledger that lacks a block may be unable to show any state that this one can.
+const wholeLedger = "ledger.whole"
+
+func (j *Job) keepWhole(dir string) error {
+	if kept := filepath.Join(j.Dir, wholeLedger); dir != kept {
+		return replace(kept, dir)
+	}
+	return nil
+}
+
+// wholeAdvice ends the error of an incomplete backup.
+func (j *Job) wholeAdvice() string {
+	if _, err := os.Stat(filepath.Join(j.Dir, wholeLedger)); err != nil {
+		return ""
+	}
+	return fmt.Sprintf("; the last backup from before that loss is kept too, and a restore takes it if you move %s aside", filepath.Join(j.Dir, "ledger"))
 }

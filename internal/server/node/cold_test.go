@@ -39,13 +39,17 @@ func startCold(t *testing.T, nodes int, s3 *blocks.S3Config) *coldCluster {
 	}
 	removed := fx.Must(c.Client("alice").Apply(ctx, client.Remove("/plan"))).Epoch
 	for n := range nodes {
-		waitFor(ctx, t, fmt.Sprintf("node %d has let go of the versions", n), func() bool {
-			fx.Must(c.Client("alice").WriteFile(ctx, "/busy", nil))
-			fx.Must(c.Client("bob").WriteFile(ctx, "/busy", nil))
-			return c.Frontend(n).Ledger.PrunedTo() > removed
-		})
+		c.awaitCold(n, removed)
 	}
 	return c
+}
+
+func (c *coldCluster) awaitCold(n int, epoch uint64) {
+	waitFor(c.ctx, c.t, fmt.Sprintf("node %d has let go of epoch %d", n, epoch), func() bool {
+		fx.Must(c.Client("alice").WriteFile(c.ctx, "/busy", nil))
+		fx.Must(c.Client("bob").WriteFile(c.ctx, "/busy", nil))
+		return c.Frontend(n).Ledger.PrunedTo() > epoch
+	})
 }
 
 func (c *coldCluster) data(n int) string { return filepath.Join(c.NodeDir(n), "data") }

@@ -1,0 +1,56 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/backup"
+)
+
+// No earlier state can be read without the cold history that the cluster loses here.
+func TestABackupThatLacksColdHistoryKeepsTheWholeOne(t *testing.T) {
+	t.Parallel()
+	c := startCold(t, 1, nil)
+	job := c.backupJob()
+	fx.Must(job.Make(c.ctx, job.Genesis.Amendment.Nodes))
+	c.awaitCold(0, fx.Must(c.Client("alice").WriteFile(c.ctx, "/later", nil)).Epoch)
+	c.CloseClient("alice")
+	c.CloseClient("bob")
+	c.Stop(0)
+	fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks")))
+	c.Restart(0)
+
+	newer := filepath.Join(job.Dir, "ledger")
+	if _, err := job.Make(c.ctx, job.Genesis.Amendment.Nodes); !errors.Is(err, backup.ErrIncomplete) || !strings.Contains(err.Error(), "move "+newer+" aside") {
+		t.Fatalf("the backup gave %v", err)
+	}
+	c.Stop(0)
+	fx.Must(0, errors.Join(os.RemoveAll(newer), os.RemoveAll(c.data(0))))
+	if restored := fx.Must(job.Restore(c.ctx, c.data(0))); restored.Missing > 0 {
+		t.Errorf("the restore gave %+v", restored)
+	}
+	c.Restart(0)
+	c.checkPast()
+}
+
+func TestUnvouchedHistoryExpiresBesideAColdSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCold(t, 1, nil)
+	alice := c.Client("alice")
+	fx.Must(0, alice.AddSnapshot(c.ctx, "kept", fx.Must(alice.ViewAt(c.ctx, c.epochs[0]))))
+	c.CloseClient("bob")
+	fx.Must(0, alice.SetRetention(c.ctx, time.Second))
+	alone := fx.Must(alice.WriteFile(c.ctx, "/busy", nil)).Epoch
+	waitFor(c.ctx, t, "what has expired has left the ledger", func() bool {
+		fx.Must(alice.WriteFile(c.ctx, "/busy", nil))
+		return c.Frontend(0).Ledger.PrunedTo() > alone
+	})
+	if got, _, err := fx.Must(alice.ViewSnapshot(c.ctx, "kept")).ReadFile(c.ctx, "/plan"); string(got) != "version 0" {
+		t.Errorf("the snapshot reads %q: %v", got, err)
+	}
+}
