@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -70,7 +72,7 @@ func (e *eraser) step() error {
 	case !slices.Equal(policy.Purged, e.erased):
 		e.membersChanged() // which Apply may not have reached yet, and which tells the blocks
 		fresh := notIn(e.erased, policy.Purged)
-		if err := e.node.blocks.Erase(e.open, fresh); err != nil {
+		if err := errors.Join(e.node.blocks.Erase(e.open, fresh), e.node.redactOldLogs()); err != nil {
 			return err
 		}
 		e.node.config.Logger.Info("erased purged contents", "versions", len(fresh), "in all", len(policy.Purged))
@@ -86,6 +88,25 @@ func (e *eraser) step() error {
 		e.settled = e.erased
 	}
 	return nil
+}
+
+// redactOldLogs puts zeros in place of the purged blocks in the logs that have been set aside.
+func (n *Node) redactOldLogs() (err error) {
+	redact := func(item []byte, parcels []raftlog.Parcel) {
+		blocks := decodeEntry([][]byte{item}).blocks
+		for _, p := range parcels {
+			blocks = append(blocks, p.Data)
+		}
+		for _, block := range blocks {
+			if n.blocks.IsPurged(format.BlockHash(block)) {
+				clear(block)
+			}
+		}
+	}
+	for _, name := range n.shelf.names("log.unused") {
+		err = errors.Join(err, raftlog.Redact(n.path(name), redact))
+	}
+	return err
 }
 
 // advance brings the checkpoint past the present end of the log, though the cluster may be idle.

@@ -3,6 +3,9 @@ package raftlog
 import (
 	"context"
 	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/server/raftlog/wal"
 )
 
 // forgetPoll is also the time that peers get to take an entry before it is forgotten.
@@ -77,4 +80,22 @@ func (l *Log) afterWrite(ctx context.Context, do func() error) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// Redact is for a log that has been set aside, and must keep its other entries. It lets edit change each item and its parcels in place.
+func Redact(dir string, edit func(item []byte, parcels []Parcel)) error {
+	return wal.Edit(dir, func(body []byte) {
+		var r record
+		if codec.Decode(body, &r) != nil {
+			return
+		}
+		for _, change := range r.changes {
+			for _, entry := range change.entries {
+				for _, item := range itemsOf(entry) {
+					e := openEnvelope(item)
+					edit(e.item, e.parcels)
+				}
+			}
+		}
+	})
 }
