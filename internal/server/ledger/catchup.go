@@ -66,7 +66,7 @@ func (l *Ledger) checkAhead(t *Target) error {
 }
 
 // Succeed makes a ledger in a new folder that stands where a damaged one stood. If no source can give that
-// state, it is made again from the first warm one.
+// state, it is made again from the first warm one, or else from the genesis while nothing has expired.
 func Succeed(o Options, genesis *format.Genesis, t *Target, from Fetch) error {
 	use := func(do func(*fetcher) error) error {
 		l, err := Open(o, genesis)
@@ -88,7 +88,11 @@ func Succeed(o Options, genesis *format.Genesis, t *Target, from Fetch) error {
 		if t.limits.warmFrom() == 1 {
 			return nil
 		}
-		return f.leap(&Target{Head: f.diskOnly().Head(t.limits.warmFrom()), limits: t.limits, partial: true})
+		err = f.leap(&Target{Head: f.diskOnly().Head(t.limits.warmFrom()), limits: t.limits, partial: true})
+		if errors.Is(err, errNotGiven) && t.limits.Horizon <= 1 {
+			return nil
+		}
+		return err
 	})
 	if err != nil || arrived {
 		return err

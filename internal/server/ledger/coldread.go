@@ -129,15 +129,21 @@ func (l *Ledger) storedEpoch(number uint64) (*Epoch, error) {
 	if !isCold {
 		return e, err
 	}
-	var stored storedEpoch
-	if _, err := coldRecord(h, number, key(coldEpoch, number), &stored); err != nil {
-		return nil, err
-	}
-	e = newEpoch(stored.Header, stored.Counted)
-	e.Pins = stored.Pins
-	if !l.isTrue(e, number) {
+	e, err = epochIn(h, number)
+	if err == nil && !l.isTrue(e, number) {
 		return nil, cmp.Or(l.Err(), errColdLost)
 	}
+	return e, err
+}
+
+// epochIn returns one that the chain holds, unchecked. The first run has the header of the genesis.
+func epochIn(h cold.History, number uint64) (*Epoch, error) {
+	var stored storedEpoch
+	if _, err := coldRecord(h, max(number, 1), key(coldEpoch, number), &stored); err != nil {
+		return nil, err
+	}
+	e := newEpoch(stored.Header, stored.Counted)
+	e.Pins = stored.Pins
 	return e, nil
 }
 

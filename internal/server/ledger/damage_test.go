@@ -46,7 +46,7 @@ func (a *aging) damaged(s *fixture.Server, flips ...flip) *ledger.Remains {
 		names[at.kind], sizes[at.kind] = s.LargestTable(at.kind)
 	}
 	s.Close()
-	o := ledger.Options{Dir: s.Options.Dir, FS: vfs.NewMem()}
+	o := ledger.Options{Dir: s.Options.Dir, FS: vfs.NewMem(), Blocks: s.Options.Blocks}
 	fixture.Must(vfs.Clone(s.Options.FS, o.FS, o.Dir, o.Dir))
 	s.Ledger = fixture.Must(ledger.Open(s.Options, &a.team.Genesis))
 
@@ -67,7 +67,7 @@ func (a *aging) damaged(s *fixture.Server, flips ...flip) *ledger.Remains {
 func (a *aging) successor(of *ledger.Remains, others ...giver) *ledger.Ledger {
 	a.t.Helper()
 	sources := append([]giver{of}, others...)
-	o := ledger.Options{Dir: "successor", FS: vfs.NewMem()}
+	o := ledger.Options{Dir: "successor", FS: vfs.NewMem(), Blocks: a.Options.Blocks}
 	if err := ledger.Succeed(o, &a.team.Genesis, fixture.Must(of.Target()), from(sources...)); err != nil {
 		a.t.Fatal(err)
 	}

@@ -114,8 +114,14 @@ func (g *giver) hash(level int, index uint64) (h format.Hash, err error) {
 	}
 	if level == 0 {
 		var header format.Header
-		err = g.get(key(keyHeader, index), &header)
-		return header.Leaf(), err
+		if g.get(key(keyHeader, index), &header) == nil {
+			return header.Leaf(), nil
+		}
+		e, err := g.epoch(index)
+		if err != nil {
+			return h, err
+		}
+		return e.Header.Leaf(), nil
 	}
 	left, err := g.hash(level-1, 2*index)
 	if err != nil {
@@ -284,9 +290,18 @@ func (g *giver) run(s Span, head format.Head, withCold bool) error {
 	return g.out.put(key(answerWhole), nil)
 }
 
+// epoch returns the warm copy of one, or else the cold copy. The hash to check it by may be what is damaged here.
+func (g *giver) epoch(number uint64) (*Epoch, error) {
+	e, err := g.readEpoch(number)
+	if h, isCold := g.of.coldAt(max(number, 1)); err != nil && isCold {
+		return epochIn(h, number)
+	}
+	return e, err
+}
+
 // coldEpoch gives the records of one, and returns their size. That is 0 if it cannot be read.
 func (g *giver) coldEpoch(number uint64) (size int, err error) {
-	e, unread := g.of.storedEpoch(number)
+	e, unread := g.epoch(number)
 	if unread != nil {
 		return 0, nil
 	}

@@ -14,7 +14,7 @@ type Remains struct {
 	target *Target // nil if it cannot be read
 }
 
-// OpenRemains opens the ledger in a folder without its tree.
+// OpenRemains opens the ledger in a folder without its tree. With Options.Blocks, it gives its cold epochs too.
 func OpenRemains(o Options) (_ *Remains, err error) {
 	o.KnownDamaged = true
 	o.readOnly = true
@@ -41,6 +41,9 @@ func OpenRemains(o Options) (_ *Remains, err error) {
 		l.saved.State.Policy, _ = l.storedPolicy()
 	}
 	if t, err := readTarget(l.db); err == nil {
+		if o.Blocks != nil {
+			l.savedLimits.chain = t.limits.chain
+		}
 		var known bool
 		if t.Head, known = l.newGiver(io.Discard).headAt(m.Size); known {
 			r.target = t

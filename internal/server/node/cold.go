@@ -29,3 +29,12 @@ func (r *replica) coldBlock(h format.Hash) ([]byte, error) {
 	}
 	return block, nil
 }
+
+// ownColdBlock is coldBlock for a ledger that has been set aside. It waits for no other node, since those are asked themselves.
+func (n *Node) ownColdBlock(h format.Hash) ([]byte, error) {
+	block, found := n.blocks.Peek(h)
+	if !found {
+		return nil, errors.New("that block of old history is not on this disk")
+	}
+	return block, nil
+}

@@ -119,7 +119,7 @@ func Start(c Config) (_ *Node, err error) {
 		c.Clock = time.Now
 	}
 	n := &Node{config: c, failed: make(chan error, 2)}
-	n.shelf = shelf{dir: c.DataDir, logger: c.Logger}
+	n.shelf = shelf{dir: c.DataDir, logger: c.Logger, blocks: n.ownColdBlock}
 	n.hungUp = make(chan format.NodeID, 16)
 	n.strays = make(chan format.NodeID, 64)
 	n.introduced = make(chan introduction, 1)

@@ -27,6 +27,7 @@ const (
 type shelf struct {
 	dir    string
 	logger *slog.Logger
+	blocks ledger.BlockFunc
 
 	inUse sync.RWMutex // held, shared, to read any, and alone to close or to move them
 	mu    sync.Mutex
@@ -62,7 +63,7 @@ func (s *shelf) get(name string) (_ *ledger.Remains, err error) {
 	if remains := s.open[name]; remains != nil {
 		return remains, nil
 	}
-	remains, err := ledger.OpenRemains(ledger.Options{Dir: filepath.Join(s.dir, name), Logger: s.logger})
+	remains, err := ledger.OpenRemains(ledger.Options{Dir: filepath.Join(s.dir, name), Logger: s.logger, Blocks: s.blocks})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnopened, err)
 	}
