@@ -232,6 +232,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		if cut {
 			f.saveCutNow(ctx, n)
 		}
+		if info := f.infoOf(n); info.IsDir() && !who.may(&info, fuse.X_OK) {
+			f.outwaitNames() // Only a lookup checks that right.
+		}
 		return err
 	})
 }
@@ -399,7 +402,7 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 		defer f.mu.Unlock()
 		apply(&n.info, attr, now)
 		n.info.Epoch = max(n.info.Epoch, saved.epoch)
-		n.changed = f.next()
+		f.noteOwnChange(n)
 		return nil
 	})
 }

@@ -32,7 +32,11 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		return fuse.OK
 	}
 	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
-		return f.lookupKeepingCovers(ctx, caller(h.Caller), alias{dir, name}, out)
+		err := f.lookupKeepingCovers(ctx, caller(h.Caller), alias{dir, name}, out)
+		if err == nil {
+			f.lendName(alias{dir, name}, out)
+		}
+		return err
 	})
 }
 
@@ -112,6 +116,7 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 	found := finding{alias: alias{dir, name}, thread: thread, began: f.serial}
 	if confirmed && dir.children[name] == known {
 		defer f.mu.Unlock()
+		known.fromView = false
 		known.lookups++
 		return known, nil
 	}
@@ -288,13 +293,15 @@ func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) (*node,
 // that still has its name and mode. It says nothing of the times, which is enough
 // for a walk, as the kernel keeps no attributes. The caller is inside the gate.
 func (f *fileSystem) leaseConfirms(n *node) bool {
-	if n == nil || f.snapshot != nil || !f.queue.isEmpty() {
+	if n == nil || f.snapshot.usable() {
 		return false
 	}
-	known := f.infoOf(n)
-	if !known.IsDir() {
+	f.mu.Lock()
+	known, at := n.info, n.path()
+	f.mu.Unlock()
+	if !known.IsDir() || f.queue.decides(at) {
 		return false
 	}
-	found, ok := f.client.Ancestor(f.pathOf(n))
+	found, ok := f.client.Ancestor(at)
 	return ok && found.ID == known.ID && found.Version == known.Version
 }
