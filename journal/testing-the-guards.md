@@ -19,6 +19,12 @@ So the plan reads the records up to the last version, the state at the horizon, 
 If both files are in the oldest state, nothing says which was first, so the administrator decides. What a directory held at the horizon, before it became protected, cannot be read and is passed over.
 One who may write the other file can still rename it through the leaked path. Its versions are then in the plan's list.
 
+## Spoilt signatures
+
+Only each signer's last amendment in a batch is checked, so servers can spoil the other signatures. Two users of a device's kept amendments still relied on them.
+The comparison of branches for `resume` and `recover` then made no objection to a withdrawn membership that the other branch gives again. It now goes by the policy's hashes.
+And the bisection that cuts a bad amendment off the evidence could cut off all accepted ones too. It now starts at the accepted policy.
+
 ## Smaller finds
 
 - `rekey`, the documented remedy for a leaked token, did not exist.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -145,16 +144,11 @@ func (ev *evidence) readAmendments() (chain []format.Amendment) {
 
 // keptAmendments returns the longest good chain from the genesis on.
 func (ev *evidence) keptAmendments() []format.Amendment {
-	chain := ev.readAmendments()
-	// Those of the reply that raised the alarm were never accepted.
-	bad := func(last int) bool {
-		_, err := verify.OldPolicy(chain[:last+1], ev.config.FS, chain[last].Hash())
-		return err != nil
+	accepted := 0 // those of the reply that raised the alarm never were
+	if p := ev.knownPolicy.Load(); p != nil {
+		accepted = int(p.Number) + 1
 	}
-	if len(chain) > 0 && bad(len(chain)-1) {
-		chain = chain[:sort.Search(len(chain), bad)]
-	}
-	return chain
+	return verify.GoodChain(ev.readAmendments(), ev.config.FS, accepted)
 }
 
 // traceSuccession brings the verifier's Succession up to its policy. A home that has lost some of its

@@ -109,8 +109,8 @@ func (b *Branch) givesAgain(own []format.Amendment, a format.Amendment) bool {
 	// A reply that raised the alarm may have left amendments from beyond Known.
 	end := min(b.Known.Number+1, uint64(len(own)))
 	for _, next := range own[min(a.Number, end):end] {
-		earlier, err = earlier.Amend(next)
-		if err != nil {
+		earlier, err = earlier.AmendAgain(next) // its own signature may be spoilt
+		if err != nil || !b.Known.HasVersion(next.Number, earlier.Hash) {
 			return false
 		}
 		lacked := newBranch(earlier, b.Common).excess(after)
