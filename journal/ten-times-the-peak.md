@@ -46,3 +46,8 @@ This was `620444e`, on hosts that took away up to 3 of a node's 8 cores. One run
 Nothing was wrong or lost. The medians held long after the p99s had gone. The mean read took 1,390 ms over the whole run, but only 232 from when its device had queued it. So the tail waited in the devices.
 
 Two runs gave nothing, both by mistakes of method. With 25,000 users and up to five times the peak, the time limit ended the run before its report. And the power cut took the nodes' keys with it, since the set-up had copied them with no sync.
+
+## The third question
+
+That build had a fault of its own: [sessions queued for the frontend's mutex](the-pace-of-epochs.md). It is gone, and devices now [hold back in an overload](overload-and-floods.md).
+What do 10, 20 and 40 nodes carry, how does Halyard's size compare with `0cdb90b`, and what follows a power cut? The targets name 40 nodes of 8 cores, and ten times the peak needs as many machines for its users.
