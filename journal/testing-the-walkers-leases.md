@@ -28,14 +28,15 @@ The load average was 45 to 120 on 32 cores.
 | --- | --- |
 | A mount against fresh reads, to the nanosecond, after each random change by itself, a second mount or the package. Ctimes were an hour early or late | 400 trees by default, 100 with `--writeback` |
 | The same through the package, with refused updates, batches and a new client on the same home for each tree | over 900 trees |
-| Three mounts on three nodes: a rename or `chmod` above the lease, a write through an outside link, `restore`, new readers, protection, refused commands, a removal that timed out, a paused reader, a killed or cut-off leader | 16 cases, each once in a quiet tree and once beside a writer. A save waited at most 2.0 s, for the paused reader |
+| Three mounts on three nodes: a rename or `chmod` above the lease, a write through an outside link, `restore`, new readers, protection, refused commands, a removal that timed out, a paused reader, a killed or cut-off leader | 16 cases, each once in a quiet tree and twice beside a writer. A save waited at most 2.3 s, for the paused reader |
 | Three mounts that append, count under a lock and race for names, with `chmod`, `utime` and links in between | 180 of each, by default and with one mount in the modes for builds |
 | In those modes, a directory renamed by another mount or a command while the kernel keeps its name and a new file is open in it | 12 times |
 
+Once two mounts differed in a new directory's time: the script let its writer create a file there between the two listings. With a wait for that file, six runs agreed.
 No machine's clock was really wrong, and no server lied.
 
 **Our first random tests were weak.** Most random changes recall a partial lease, and the reader then goes without one. With the check of what such a lease covers taken out, 20 trees could all pass.
 Three in four changes now avoid covered entries, and the first tree fails. Only 300 of the trees above were of that kind.
-A device that makes its own updates on a partial lease's old cache, instead of dropping it, passed the weaker tests, and was not tried with the stronger.
+A device that makes its own updates on a partial lease's old cache, instead of dropping it, is caught only at the 97th tree, beyond the default of 20 (`-walk-seeds`).
 
 `TestOneHashRevalidatesATree` now has another user make its tree. It still fails, five times out of five, if a new view drops the listings.
