@@ -269,7 +269,7 @@ func (c *copier) copyAll(ctx context.Context, l *ledger.Ledger) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(fetchers)
 		get := func(ctx context.Context, h format.Hash) ([]byte, error) { return c.get(ctx, h, present) }
-		walker := &reach.Walker{Get: get, Visit: func(hs []format.Hash) error {
+		walker := &reach.Walker{Get: get, IsPurged: c.isPurged, Visit: func(hs []format.Hash) error {
 			for _, h := range hs {
 				if do := func() error { return c.copy(ctx, h, present) }; !group.TryGo(do) {
 					if err := do(); err != nil {
