@@ -39,7 +39,8 @@ func TestLostEpochsExpireBesideAColdSnapshot(t *testing.T) {
 		c.work(false)
 		c.limit(ledger.Limits{Horizon: c.Size()})
 		for range 8 { // so that the bridges are merged too
-			c.work(false)
+			c.update(c.write("new/moved/file"))
+			fx.Must(0, c.Checkpoint(unpaced))
 			c.cool(c.Size())
 		}
 		if !c.Lack().IsZero() {
