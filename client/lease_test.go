@@ -236,6 +236,9 @@ func TestASaveOutwaitsADeadHolderAndHoldsUpNoOther(t *testing.T) {
 	if l.Remaining() > 0 || elsewhere < 4 {
 		t.Fatalf("the lease has %v left, and %d other saves were made", l.Remaining(), elsewhere)
 	}
+	if timed, _, _ := alice.Stats().Save.Read(); int(timed) != elsewhere+1 {
+		t.Errorf("%d saves were timed, of %d", timed, elsewhere+1)
+	}
 	_, err := bob.Stat(bob.briefly(), "/d/f")
 	bob.is(err, client.ErrNoAnswer)
 	as(t, cluster, "carol").reads("/d/f", "new")

@@ -22,6 +22,8 @@ const (
 	// A device is overloaded once its backlog has grown by a growthPart in each of overloadSeconds seconds that brought answers.
 	overloadSeconds = 5
 	growthPart      = 16
+	// The backlog must also exceed largestPool, since a pool of workers that starts slowly grows in the same way.
+	largestPool = 128
 	// It then refuses the calls that have waited for shedAfter, until none has for overloadLasts.
 	shedAfter     = 500 * time.Millisecond
 	overloadLasts = 3 * time.Second
@@ -34,8 +36,8 @@ const (
 //
 //   - While answers come in time, calls are admitted at once, up to most.
 //   - Otherwise about as many are in flight as were answered in that time. The others wait in order.
-//   - Calls are refused only if they keep coming faster than they are answered. A burst, a fixed number
-//     of callers and an outage never do that, however long the wait.
+//   - Calls are refused only if they keep coming faster than they are answered. A burst, an outage, and a
+//     fixed number of callers (up to largestPool, unless they start together) never do that, however long the wait.
 //
 // journal/overload-and-floods.md has the numbers.
 type admission struct {
@@ -180,8 +182,9 @@ func (a *admission) review() {
 		return
 	}
 	now := time.Now()
-	a.growth.sample(a.inFlight+a.waiting.Len(), a.progressAt, now)
-	if a.growth.seconds >= overloadSeconds || now.Before(a.shedUntil) {
+	backlog := a.inFlight + a.waiting.Len()
+	a.growth.sample(backlog, a.progressAt, now)
+	if a.growth.seconds >= overloadSeconds && backlog > largestPool || now.Before(a.shedUntil) {
 		a.shed(now)
 	}
 	time.AfterFunc(reviewEvery, a.review)

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 const modelCapacity = 200 // calls a second
@@ -16,13 +18,14 @@ const modelCapacity = 200 // calls a second
 type modelCluster struct {
 	window         admission
 	turn           chan struct{}
+	cost           time.Duration // of a call
 	calls          sync.WaitGroup
 	answered, shed atomic.Int64
 }
 
 func withModelCluster(t *testing.T, do func(*testing.T, *modelCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &modelCluster{window: admission{least: leastReads, most: 1024}, turn: make(chan struct{}, 1)}
+		m := &modelCluster{window: admission{least: leastReads, most: 1024}, turn: make(chan struct{}, 1), cost: time.Second / modelCapacity}
 		m.call(true)
 		do(t, m)
 		m.calls.Wait()
@@ -38,7 +41,7 @@ func (m *modelCluster) call(mayShed bool) {
 		return
 	}
 	began := time.Now()
-	m.occupy(time.Second / modelCapacity)
+	m.occupy(m.cost)
 	m.answered.Add(1)
 	m.window.release(time.Since(began))
 }
@@ -53,6 +56,31 @@ func (m *modelCluster) offer(rate, seconds int, mayShed bool) {
 	for range rate * seconds {
 		m.calls.Go(func() { m.call(mayShed) })
 		time.Sleep(time.Second / time.Duration(rate))
+	}
+}
+
+// startPool starts callers over ten seconds. Each makes some calls, one after another.
+func (m *modelCluster) startPool(callers, calls int) {
+	for range callers {
+		m.calls.Go(func() {
+			for range calls {
+				m.call(true)
+			}
+		})
+		time.Sleep(10 * time.Second / time.Duration(callers))
+	}
+}
+
+func TestALargePoolThatStartsSlowlyIsNotShed(t *testing.T) {
+	openbug.Expect(t)
+	var shed int64
+	withModelCluster(t, func(t *testing.T, m *modelCluster) {
+		m.startPool(1000, 20)
+		m.calls.Wait()
+		shed = m.shed.Load()
+	})
+	if shed > 0 {
+		openbug.Shown(t, "%d calls were shed", shed)
 	}
 }
 
@@ -78,6 +106,10 @@ func TestNothingElseIsShed(t *testing.T) {
 		"an outage": func(m *modelCluster) {
 			time.AfterFunc(time.Second, func() { m.occupy(15 * time.Second) })
 			m.offer(modelCapacity*9/10, 30, true)
+		},
+		"a pool that starts slowly, on a slow link": func(m *modelCluster) {
+			m.cost *= 10
+			m.startPool(128, 20)
 		},
 		"many callers who wait their turn": func(m *modelCluster) {
 			for range 2000 {

@@ -12,8 +12,8 @@ type Stats struct {
 	// Read is the whole of a fresh read that went to the servers. ReadQueue is its wait to be
 	// signed and sent, and ReadServers the time from there until its reply has been verified.
 	Read, ReadQueue, ReadServers latency.Histogram
-	// Save is from an update's submission until Wait returns its outcome.
-	// SaveServers is from its signature, and includes the sync before it is sent.
+	// Save is from an update's submission until Wait returns its outcome. One that meets a lease counts once, with all its attempts.
+	// SaveServers is from each attempt's signature, and includes the sync before it is sent.
 	Save, SaveServers latency.Histogram
 	// Finish is the wait of an answer that has been verified: for the disk, and for a seal if it needs one.
 	Finish latency.Histogram

@@ -34,7 +34,7 @@ func TestLoad(t *testing.T) {
 				t.Fatalf("%+v\n%s", r, strings.Join(r.Problems, "\n"))
 			}
 			saves := r.Save.Count + r.LargeSave.Count
-			if r.ClientStages["save"].Mean <= 0 || r.NodeStages["save_order"].Mean <= 0 {
+			if r.ClientStages["save"].Mean <= 0 || r.ClientStages["save"].Count > saves || r.NodeStages["save_order"].Mean <= 0 {
 				t.Errorf("the stages of %d saves are %v in clients, and %v in nodes", saves, r.ClientStages, r.NodeStages)
 			}
 		})

@@ -287,7 +287,9 @@ func (h *history) isAnswer(op *Op) bool {
 	case NoSpace:
 		return op.Kind == Update && h.disksWereFull(op)
 	case NoAnswer:
-		return op.Impatient || op.What == surging && strings.Contains(op.Error, "overloaded")
+		// docs/limits.md: only a call that has waited half a second is refused.
+		wasShed := strings.Contains(op.Error, "overloaded") && op.End-op.Start >= time.Second/2
+		return op.Impatient || op.What == surging && wasShed
 	case MayApply:
 		// docs/people.md: beside a twin, a wait that outlasts the retention period can end so.
 		outlasted := h.retention() > 0 && op.End-op.Start > h.retention() && strings.HasPrefix(op.Device, "twin")
