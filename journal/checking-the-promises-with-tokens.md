@@ -34,5 +34,5 @@ Promise 214 had been listed twice, once in new words, and counted as held. It ke
 
 ## Not tried
 
-No recorder drives quotas, purging, `--delete`, named listeners or the build caches, and none has the 16 nodes from which the log thins its entries.
+No recorder drives quotas, purging, `--delete`, named listeners or the build caches.
 Jobs meet hostile servers only in tests and scenarios.
