@@ -51,7 +51,10 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	if h.writes {
 		n.writers++
-	} else if kernel.Thread(who.Pid).IsOurs() {
+	} else {
+		n.readers++
+	}
+	if !h.writes && kernel.Thread(who.Pid).IsOurs() {
 		// If this process were killed, its close would wait for its own answer for ever.
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}

@@ -49,18 +49,19 @@ type node struct {
 	created      time.Time // the last of them
 	beforeCreate time.Time // its ChangeTime then
 
-	opens, writers int
-	executed       bool         // it was opened by execve, and is still open
-	file           *client.File // reads the saved version while the node is open
-	draft          *draft       // set while there is something to save; written under both locks
-	unsaved        client.Attr  // attributes to save with the draft
-	isNew          bool         // the draft is of a file that has no entry yet
-	openings       []opening    // who has opened it while it was new
-	refused        bool         // the draft is not shown to new opens: see refuse
-	appended       bool         // the draft holds appended bytes, and nothing else
-	ticket         *ticket      // its last deferred change
-	timer          *time.Timer  // will save them
-	checked        time.Time    // when info was last known to be of the newest version
+	opens            int          // its handles, and the opens that are under way
+	writers, readers int          // the handles that can write, and those that cannot
+	executed         bool         // it was opened by execve, and is still open
+	file             *client.File // reads the saved version while the node is open
+	draft            *draft       // set while there is something to save; written under both locks
+	unsaved          client.Attr  // attributes to save with the draft
+	isNew            bool         // the draft is of a file that has no entry yet
+	openings         []opening    // who has opened it while it was new
+	refused          bool         // the draft is not shown to new opens: see refuse
+	appended         bool         // the draft holds appended bytes, and nothing else
+	ticket           *ticket      // its last deferred change
+	timer            *time.Timer  // will save them
+	checked          time.Time    // when info was last known to be of the newest version
 
 	// dropped has the handles whose writes were given up, and whether each was told.
 	dropped map[uint64]bool

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -247,5 +248,40 @@ func TestAWriteThatFailsHalfwayLeavesEarlierWritesAlone(t *testing.T) {
 	_, err = d.ReadAt(t.Context(), got, 0)
 	if !bytes.Equal(got, earlier) {
 		t.Fatalf("the draft holds %.10q, %v", got, err)
+	}
+}
+
+// If the file grew unasked, a write for its end could be on its way with the old size, and fail.
+func TestOnlyAReaderHasItsFileGrowUnasked(t *testing.T) {
+	b := newLockBench(t)
+	writer := b.openToWrite(b.file)
+	b.fs.mu.Lock()
+	watched := b.file.watched
+	b.file.watched = true // The test takes the timer's place.
+	b.fs.mu.Unlock()
+	if watched {
+		t.Error("a file with no reader is watched")
+	}
+	var reader fuse.OpenOut
+	b.wantOK(b.fs.Open(nil, &fuse.OpenIn{InHeader: writer.InHeader, Flags: syscall.O_RDONLY}, &reader))
+	text, _, err := b.cluster.Client("bob").ReadFile(b.Context(), "/lock")
+	b.check(err)
+	grows := func() bool {
+		text = append(text, "more;"...)
+		_, err := b.cluster.Client("bob").WriteFile(b.Context(), "/lock", text)
+		b.check(err)
+		b.fs.mu.Lock()
+		b.file.checked = time.Time{}
+		b.fs.mu.Unlock()
+		return b.fs.follows(b.Context(), b.file, false)
+	}
+	for tries := 1; !grows(); tries++ { // One look waits only briefly.
+		if tries == 10 {
+			t.Fatal("a reader's file does not grow")
+		}
+	}
+	b.fs.Release(nil, &fuse.ReleaseIn{InHeader: writer.InHeader, Fh: reader.Fh})
+	if grows() {
+		t.Error("the file grew after its reader had left")
 	}
 }
