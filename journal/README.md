@@ -28,12 +28,13 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [pins-at-the-nodes](pins-at-the-nodes.md): tickets, bases and the pace of epochs.
 - [pins-on-the-client](pins-on-the-client.md): what a result waits for, and what bounds a client's CPU.
 - [the-parts-of-a-device](the-parts-of-a-device.md): splitting one type by job.
-- [countersigning-jobs](countersigning-jobs.md): how short-lived jobs can keep P5; modelled, and not built.
+- [countersigning-jobs](countersigning-jobs.md): jobs have no pins; a person's `seen` proves their forks.
 - [telling-versions](telling-versions.md): a service that never changes.
 - [a-busy-node-declines](a-busy-node-declines.md): refusing one request, and keeping the session.
 - [building-tokens](building-tokens.md): slots, dates and keys for jobs that never enter the policy.
 - [a-policy-of-25000](a-policy-of-25000.md): shared lists, one signature for each signer, and a newcomer's first read.
 - [quotas](quotas.md): counters in the registry; hard links, overflow and false sizes.
+- [two-kinds-of-token](two-kinds-of-token.md): the maker signs whether jobs wait for colleagues, or only seal.
 
 ## Forks and the past
 
@@ -67,7 +68,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [simulating-the-log](simulating-the-log.md): replaying a cluster from a seed, and the five bugs that this found.
 - [pacing](pacing.md): how often to make an epoch.
 - [slow-machines](slow-machines.md): a slow node gives up the lead or its clients.
-- [overload-and-floods](overload-and-floods.md): no collapse, but two aims missed.
+- [overload-and-floods](overload-and-floods.md): an overload's backlog stays in the devices, a flood gets a window, and voters stand back for a rival.
 - [parcels-in-the-log](parcels-in-the-log.md): small blocks go only to voters and owners.
 
 ## Storage
@@ -109,6 +110,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [what-a-large-team-costs-a-reply](what-a-large-team-costs-a-reply.md): tallies and vectors with 25,000 devices, and what cannot go.
 - [applying-ten-times-the-peak](applying-ten-times-the-peak.md): what fills the goroutine that applies; starting after a power cut.
 - [pacing-transfers-by-pressure](pacing-transfers-by-pressure.md): no fixed cap on a transfer.
+- [the-pace-of-epochs](the-pace-of-epochs.md): where a read and a save wait, and what must stay.
 
 ## The mount and the commands
 
@@ -140,6 +142,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [reading-the-mount-tables-of-containers](reading-the-mount-tables-of-containers.md): root's mounts keep that cover; what of the rest is inherent.
 - [an-overtaken-rewrite-fails](an-overtaken-rewrite-fails.md): why a mount cannot order it first.
 - [finding-a-tree-unchanged](finding-a-tree-unchanged.md): listings kept by their hashes; the comparison with rsync.
+- [walking-a-tree-from-afar](walking-a-tree-from-afar.md): leases at the first read, subtrees by hash, and partial leases beside a writer.
+- [what-a-writer-waits-for](what-a-writer-waits-for.md): reads and requests for each file, and their seven causes.
 
 ## Testing
 
@@ -185,6 +189,11 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [attacking-pins](attacking-pins.md): five faults that a review of pins found.
 - [checking-the-promises-with-pins](checking-the-promises-with-pins.md): three bugs of the mount, and four tests that had become weaker.
 - [second-readings](second-readings.md): a wrong verdict with many pins, room in the journal, and scenarios that failed silently.
+- [checking-the-promises-with-tokens](checking-the-promises-with-tokens.md): the recorders, and the tests that were changed.
+- [testing-the-guards](testing-the-guards.md): planted roots, spoilt signatures, and what tokens withstood.
+- [breaking-what-nodes-store](breaking-what-nodes-store.md): parcels, paging, cold history and purging together.
+- [testing-the-walkers-leases](testing-the-walkers-leases.md): a first link that waited for ever.
+- [testing-the-window](testing-the-window.md): a lock lost behind a burst, and a pool taken for an overload.
 
 ## Bugs and their fixes
 
@@ -563,3 +572,5 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A small note could fill its reader's memory](a-small-note-filled-its-readers-memory.md)
 - [A ledger that a node had kept was deleted for the next](a-kept-ledger-was-deleted-for-the-next.md)
 - [a-pause-as-long-as-the-wait](a-pause-as-long-as-the-wait.md): why a distant copy of a home starved.
+- [an-overtaken-rewrite-is-ordered-first](an-overtaken-rewrite-is-ordered-first.md): superseded, since it could lose a write.
+- [a-write-follows-the-last-lock](a-write-follows-the-last-lock.md): superseded with it.
