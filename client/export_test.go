@@ -364,3 +364,12 @@ func KeysInToken(text string) int {
 	t, _ := parseToken(text)
 	return len(t.secrets)
 }
+
+// PurgeAround is Purge, with a call between its two steps.
+func (c *Client) PurgeAround(ctx context.Context, plan *Purge, between func()) error {
+	if err := c.checkPlan(ctx, plan); err != nil {
+		return err
+	}
+	between()
+	return c.signPurge(ctx, plan)
+}

@@ -21,7 +21,8 @@ type Purge struct {
 	// go too, and any writer of the path can have put them there. Add one to Versions to erase it.
 	Shared []PurgedVersion `json:"shared"`
 
-	path string
+	path       string
+	searchedTo uint64 // the size of the history that Kept is for
 }
 
 // A PurgedVersion is one version of a file's contents.
@@ -44,7 +45,7 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 	if err := s.run(ctx, path); err != nil {
 		return nil, fail("purge", path, err)
 	}
-	plan := &Purge{Versions: []PurgedVersion{}, Kept: []string{}, Shared: []PurgedVersion{}, path: path}
+	plan := &Purge{Versions: []PurgedVersion{}, Kept: []string{}, Shared: []PurgedVersion{}, path: path, searchedTo: s.searchedTo}
 	policy := c.device.KnownPolicy()
 	for _, tags := range s.holders {
 		name, err := c.spell(ctx, policy, tags)
@@ -83,7 +84,15 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 
 // Purge has the servers erase the versions of a plan, which cannot be undone. Reading or restoring
 // one then fails with [ErrPurged]. Names, sizes and writers stay in the history. For administrators.
+// It fails with [ErrConflict] if one has been saved again since the plan, unless that overlaps the purge's last step.
 func (c *Client) Purge(ctx context.Context, plan *Purge) error {
+	if err := c.checkPlan(ctx, plan); err != nil {
+		return fail("purge", plan.path, err)
+	}
+	return c.signPurge(ctx, plan)
+}
+
+func (c *Client) signPurge(ctx context.Context, plan *Purge) error {
 	return c.editAsAdmin(ctx, "purge", plan.path, func(d *draft) error {
 		if d.Charter == nil {
 			return errNoRootKeys

@@ -29,6 +29,8 @@ type versionSearch struct {
 	holders  []format.Path
 	earlier  map[format.Hash]use // the first by another file, of each version that has one: see searchEarlier
 
+	searchedTo uint64 // the size of the history that inUse is for
+
 	leads    []lead
 	followed map[lead]bool
 	logs     map[string][]Version // whole ones, by encoded path
@@ -201,17 +203,14 @@ func (s *versionSearch) searchPresent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.searchedTo = view.epoch
 	var large []use
 	err = view.walkTags(ctx, nil, func(dir format.Path, child *state.Child) bool {
 		if s.files[uint64(child.Entry.ID)] {
 			s.takeChild(child, view.epoch)
 		}
-		n := &child.Entry.Content
-		if _, isVersion := s.versions[n.Root]; isVersion {
-			s.notePresent(useBy(dir, child, view.epoch), n.Root)
-		}
-		if n.Levels > 1 {
-			large = append(large, useBy(dir, child, view.epoch))
+		if child.Entry.Content.Levels > 0 {
+			large = s.notePresentRoot(useBy(dir, child, view.epoch), large)
 		}
 		return true
 	})
@@ -219,6 +218,17 @@ func (s *versionSearch) searchPresent(ctx context.Context) error {
 		return err
 	}
 	return s.searchInside(ctx, large, s.notePresent)
+}
+
+// notePresentRoot notes a file if it is one of the versions, and appends it to large if it has an index.
+func (s *versionSearch) notePresentRoot(u use, large []use) []use {
+	if _, isVersion := s.versions[u.root]; isVersion {
+		s.notePresent(u, u.root)
+	}
+	if u.levels > 1 {
+		return append(large, u)
+	}
+	return large
 }
 
 func (s *versionSearch) notePresent(u use, version format.Hash) {

@@ -53,17 +53,21 @@ func (s *versionSearch) eachWritten(ctx context.Context, visit func(use)) error 
 		}
 	}
 	return s.client.device.Records(ctx, 1, max(last, 1), func(r *proof.Record) error {
-		s.client.activity.NoteVerified()
-		for i := range r.Counted {
-			n := &r.Counted[i]
-			for _, c := range n.Structure.Update.Changes {
-				if n.Result.Status == format.OK && c.Content.Levels > 0 {
-					visit(use{c.Path, c.Content.Root, c.Content.Levels, r.Header.Number + 1})
-				}
-			}
-		}
+		s.eachWrittenIn(r, visit)
 		return nil
 	})
+}
+
+func (s *versionSearch) eachWrittenIn(r *proof.Record, visit func(use)) {
+	s.client.activity.NoteVerified()
+	for i := range r.Counted {
+		n := &r.Counted[i]
+		for _, c := range n.Structure.Update.Changes {
+			if n.Result.Status == format.OK && c.Content.Levels > 0 {
+				visit(use{c.Path, c.Content.Root, c.Content.Levels, r.Header.Number + 1})
+			}
+		}
+	}
 }
 
 // eachInherited visits other files' contents at the horizon, and in the snapshots before it. Nothing says when those were saved.

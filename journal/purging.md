@@ -24,4 +24,8 @@ again. A node that was down then needs a snapshot. A node records that it is don
 And a writer can name any block as a root, and then ask for a purge. So the plan lists the present tree and reads every large file's indexes, and leaves out what is in use.
 With 100,000 empty files that took 0.8 s (`BenchmarkSpace`, load average 125); the reading of indexes was not timed. Other files' old versions are not spared, since the copy of a leaked file is leaked too.
 
+**A plan gets old.** A version that was restored after the plan was erased as a present file. Listing the tree again would leave a gap as long as that listing.
+So `Purge` reads the epochs since the plan, and then those since that reading; it lists the tree only if some have expired. Neither was timed.
+A few round trips stay open. Closing them takes a change of format: one amendment that refuses new saves of the roots, then the check, and another that erases.
+
 **Not built.** Nodes do not report to the administrator that they are done, except in their logs. Devices do not clear their caches, though they refuse to read a purged version from them.
