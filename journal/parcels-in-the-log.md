@@ -30,3 +30,6 @@ A node that is fed an entry which was thinned for another asks all nodes for a r
 A reader's node must now fetch a new block from an owner. And if a quorum of the voters is destroyed within a checkpoint of a save, its block is on its owners alone, where it was in every node's memory.
 So parcels are used from 16 nodes on, as relays are. With 20 nodes on one machine, the trace `faults` at 3% of the peak failed and lost nothing in 74,644 operations.
 Parcels have not been timed on separate machines, and the log's simulator does not propose any.
+
+**A rejoin.** It set the log aside with blocks that the rebuilt cluster might lack. The node now stores every small block of its old logs at that start, and collection frees those that nothing uses.
+Asking the running node to do so first would miss one that is stopped. `TestARejoinKeepsTheSmallFilesThatOnlyItsLogHas` failed without this, with 3 nodes and with 16.

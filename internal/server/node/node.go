@@ -143,6 +143,7 @@ func Start(c Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.salvageOldLogs()
 	n.mesh = &mesh.Mesh{Self: n.self, Endpoint: n.endpoint, Receive: n.receivePeerMsg, InitialMessages: n.initialPeerMsgs, PeerLost: n.lost}
 	r, err := n.openReplica()
 	if err != nil {

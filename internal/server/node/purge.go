@@ -8,7 +8,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -91,22 +90,12 @@ func (e *eraser) step() error {
 }
 
 // redactOldLogs puts zeros in place of the purged blocks in the logs that have been set aside.
-func (n *Node) redactOldLogs() (err error) {
-	redact := func(item []byte, parcels []raftlog.Parcel) {
-		blocks := decodeEntry([][]byte{item}).blocks
-		for _, p := range parcels {
-			blocks = append(blocks, p.Data)
+func (n *Node) redactOldLogs() error {
+	return n.editOldLogs(func(block []byte) {
+		if n.blocks.IsPurged(format.BlockHash(block)) {
+			clear(block)
 		}
-		for _, block := range blocks {
-			if n.blocks.IsPurged(format.BlockHash(block)) {
-				clear(block)
-			}
-		}
-	}
-	for _, name := range n.shelf.names("log.unused") {
-		err = errors.Join(err, raftlog.Redact(n.path(name), redact))
-	}
-	return err
+	})
 }
 
 // advance brings the checkpoint past the present end of the log, though the cluster may be idle.

@@ -17,9 +17,10 @@ import (
 // A change of cluster is first written down in the data folder, and carried out by the next start before
 // anything is opened. Each step can be repeated, so a crash leaves the node in one cluster or the other.
 const (
-	orderFile  = "rebuild" // a rebuild.Order
-	seededLog  = "log.new" // the log that goes with that
-	rejoinFile = "rejoin"  // empty
+	orderFile   = "rebuild"  // a rebuild.Order
+	seededLog   = "log.new"  // the log that goes with that
+	rejoinFile  = "rejoin"   // empty
+	salvageFile = "rejoined" // empty; it stays until the old log's blocks are stored
 )
 
 func storeOrder(data string, order rebuild.Order, tail [][]byte) error {
@@ -35,7 +36,7 @@ func storeOrder(data string, order rebuild.Order, tail [][]byte) error {
 }
 
 // Rejoin has the node with the given data set its ledger and its log aside at its next start.
-// It keeps its blocks, and joins whichever cluster works.
+// It keeps its blocks, those in the log too, and joins whichever cluster works.
 func Rejoin(data string) error { return durable.WriteFile(filepath.Join(data, rejoinFile), nil) }
 
 // reseed carries out what storeOrder and Rejoin have left.
@@ -44,6 +45,9 @@ func (n *Node) reseed() error {
 		return fmt.Errorf("finishing a rebuild: %w", err)
 	}
 	return n.carryOut(rejoinFile, func([]byte) error {
+		if err := durable.WriteFile(n.path(salvageFile), nil); err != nil {
+			return err
+		}
 		if err := errors.Join(n.setDataAside("ledger"), n.retireOtherLedgers(), n.setDataAside("log")); err != nil {
 			return err
 		}
