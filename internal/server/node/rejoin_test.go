@@ -20,7 +20,8 @@ func TestARejoinKeepsTheSmallFilesThatOnlyItsLogHas(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 			defer cancel()
 			data := func(i int) string { return filepath.Join(c.NodeDir(i), "data") }
-			fx.Must(c.Client("writer").WriteFile(ctx, "/small", []byte("text")))
+			saved := fx.Must(c.Client("writer").WriteFile(ctx, "/small", []byte("text")))
+			waitFor(ctx, t, "node 0 has the save", func() bool { return c.Stats(0).Frontend.Size >= saved.Epoch })
 			c.CloseClient("writer")
 			for i := nodes - 1; i >= 0; i-- {
 				c.Stop(i)
