@@ -35,3 +35,6 @@ All runs had 16 KB for each tree, and history that was cold after 1 s. The load 
 - The only node cannot use cold history that is in S3 to replace a damaged ledger.
 - While any history is lost, `purge` fails, since it needs the path's whole log.
 - By reading: `node rejoin` sets a log aside without making its parcels durable. A rebuild from learners alone can then lack the last small files.
+
+**A second reading.** `ledger.whole` was kept only if a cold block was missing. A ledger that had every block but not the first warm state, from which all cold ones are undone, still replaced the whole backup.
+It now counts as lacking cold history (`TestABackupThatLacksTheFirstWarmStateKeepsTheWholeOne`). Reading the bridge found nothing.

@@ -179,7 +179,7 @@ func (j *Job) finishedLedger() (o ledger.Options, err error) {
 type finishedBackup struct {
 	format.Head
 	dir     string // of its ledger
-	hasCold bool   // all blocks of its cold history
+	hasCold bool   // see hasColdIn
 }
 
 // previous returns the last finished backup, or nil if there is none.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +35,7 @@ func (c *copier) coldBlock(ctx context.Context, h format.Hash) ([]byte, error) {
 	return block, err
 }
 
-// copyCold fetches the blocks of cold history, and reports whether it got them all.
+// copyCold fetches the blocks of cold history, and reports whether it has them all, and their base.
 func (c *copier) copyCold(ctx context.Context, l *ledger.Ledger) (isWhole bool, err error) {
 	var isLacking atomic.Bool
 	unlessMissing := func(err error) error {
@@ -51,7 +52,7 @@ func (c *copier) copyCold(ctx context.Context, l *ledger.Ledger) (isWhole bool, 
 		return ctx.Err()
 	})
 	err = cmp.Or(group.Wait(), unlessMissing(err))
-	return !isLacking.Load(), err
+	return !isLacking.Load() && hasColdBase(l), err
 }
 
 // coldBlocksIn reads cold history from a backup alone.
@@ -65,7 +66,7 @@ func coldBlocksIn(source *pack.Store) ledger.BlockFunc {
 	}
 }
 
-// hasColdIn reports whether a backup has every block of a ledger's cold history.
+// hasColdIn reports whether a backup has every block of a ledger's cold history, and their base.
 func hasColdIn(store *pack.Store, l *ledger.Ledger) bool {
 	err := l.ColdBlocks(func(h format.Hash, _ uint8) error {
 		if !store.Claim(h, time.Time{}) {
@@ -73,8 +74,11 @@ func hasColdIn(store *pack.Store, l *ledger.Ledger) bool {
 		}
 		return nil
 	})
-	return err == nil
+	return err == nil && hasColdBase(l)
 }
+
+// hasColdBase reports whether a ledger has the state from which all its cold ones are undone.
+func hasColdBase(l *ledger.Ledger) bool { return !slices.Contains(l.Lack().Bases, l.Chain().End()) }
 
 // wholeLedger is the folder of the last ledger that had all of its cold history. Old states are undone from later
 // ones, so a newer ledger that lacks a block may be unable to show any state that this one can.

@@ -1,20 +1,49 @@
 package node_test
 
 import (
+	"encoding/binary"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 // No earlier state can be read without the cold history that the cluster loses here.
 func TestABackupThatLacksColdHistoryKeepsTheWholeOne(t *testing.T) {
 	t.Parallel()
+	checkWholeBackupOutlasts(t, func(c *coldCluster, _ *format.Genesis) { fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks"))) })
+}
+
+func TestABackupThatLacksTheFirstWarmStateKeepsTheWholeOne(t *testing.T) {
+	t.Parallel()
+	checkWholeBackupOutlasts(t, loseFirstWarmState)
+}
+
+// loseFirstWarmState takes its checkpoint from a stopped node's ledger, and records the epochs around it as wanted.
+func loseFirstWarmState(c *coldCluster, genesis *format.Genesis) {
+	dir := filepath.Join(c.data(0), "ledger")
+	l := fx.Must(ledger.Open(ledger.Options{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, genesis))
+	end := l.Chain().End()
+	lost := codec.Encode(&ledger.Spans{{From: end - 1, To: l.Tip().Size()}})
+	fx.Must(0, l.Close())
+	db := fx.Must(pebble.Open(dir, &pebble.Options{}))
+	fx.Must(0, db.DeleteRange([]byte("k"), binary.BigEndian.AppendUint64([]byte("k"), end+1), pebble.Sync))
+	fx.Must(0, errors.Join(db.Set([]byte("w"), slices.Concat(lost, lost), pebble.Sync), db.Close()))
+}
+
+func checkWholeBackupOutlasts(t *testing.T, lose func(*coldCluster, *format.Genesis)) {
 	c := startCold(t, 1, nil)
 	job := c.backupJob()
 	fx.Must(job.Make(c.ctx, job.Genesis.Amendment.Nodes))
@@ -22,7 +51,7 @@ func TestABackupThatLacksColdHistoryKeepsTheWholeOne(t *testing.T) {
 	c.CloseClient("alice")
 	c.CloseClient("bob")
 	c.Stop(0)
-	fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks")))
+	lose(c, job.Genesis)
 	c.Restart(0)
 
 	newer := filepath.Join(job.Dir, "ledger")
