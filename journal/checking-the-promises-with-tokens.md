@@ -3,6 +3,12 @@
 These, with quotas, purging, sync and listeners, were checked apart from the work that made them. They are promises 215 to 240 of [the list](../internal/lab/promises/LIST.md).
 [RESULTS.md](../internal/lab/promises/RESULTS.md#the-last-runs) has every run of the recorders.
 
+## An audit had become costly to serve
+
+An audit of 4,800 epochs, with 1,500 files in one directory, cost a node 2,660 ms of CPU. Before the undo log it was 770.
+A replay skips empty epochs, so its last view is a little behind the next that it needs. The ledger chose the start with the fewest epochs to apply, which was now always a rewound state, and hashed its directories anew each time.
+It now goes on from a view that only empty epochs follow, and the audit costs 480 ms (`TestAReplayKeepsItsViewAcrossEmptyEpochs`). That is one run each, at a load average of 40 to 70.
+
 ## The tests that were replaced
 
 | test | what it had lost | now |

@@ -93,3 +93,16 @@ func TestSessionsDoNotWaitForTheArchive(t *testing.T) {
 		t.Fatal("a replay waits for the archive")
 	}
 }
+
+func TestAReplayKeepsItsViewAcrossEmptyEpochs(t *testing.T) {
+	s, r := newStory(t), rand.New(rand.NewPCG(1, 1))
+	for range 20 {
+		s.save(fx.Changes([]fx.Edit{fx.Model{}.RandomEdit(r.IntN)})...)
+		s.idle(2)
+	}
+	s.Restart()
+	s.ForgetThePast()
+	if epochs := fx.Must(s.Archive.Epochs(5, 50)); len(epochs) != 45 || s.OldViews() != 1 {
+		t.Errorf("%d epochs took %d states from the disk", len(epochs), s.OldViews())
+	}
+}

@@ -134,10 +134,10 @@ func (l *Ledger) rebuild(start *View, size uint64, pace Pace) (*View, error) {
 	return v, nil
 }
 
-// startFor returns the view from which the fewest epochs lead to a size.
+// startFor returns the view from which the least work leads to a size.
 func (l *Ledger) startFor(size uint64) (*View, error) {
 	start := l.views.nearest(size - 1)
-	if start != nil && start.Header.Number == size-1 {
+	if start != nil && l.areFewAndEmpty(Span{start.Header.Number + 1, size}) {
 		return start, nil
 	}
 	checkpoint, err := l.storedBefore(size)
@@ -145,6 +145,21 @@ func (l *Ledger) startFor(size uint64) (*View, error) {
 		return checkpoint, err
 	}
 	return start, nil
+}
+
+// areFewAndEmpty reports whether some epochs can be read, and change no directory. A replay skips those, and
+// must then go on from its last view: a stored one would hash each directory on the way anew.
+func (l *Ledger) areFewAndEmpty(epochs Span) bool {
+	const few = 1024
+	if epochs.To-epochs.From > few {
+		return false
+	}
+	for number := epochs.From; number < epochs.To; number++ {
+		if e, err := l.Epoch(number); err != nil || len(e.Counted) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // storedBefore returns the latest state of at most a size that needs no replay.
