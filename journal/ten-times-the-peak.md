@@ -51,3 +51,13 @@ Two runs gave nothing, both by mistakes of method. With 25,000 users and up to f
 
 That build had a fault of its own: [sessions queued for the frontend's mutex](the-pace-of-epochs.md). It is gone, and devices now [hold back in an overload](overload-and-floods.md).
 What do 10, 20 and 40 nodes carry, how does Halyard's size compare with `0cdb90b`, and what follows a power cut? The targets name 40 nodes of 8 cores, and ten times the peak needs as many machines for its users.
+
+[The manual](../docs/benchmarks.md#on-separate-machines) has the table. The runs with 10 and 20 nodes and with 12 million files were of `f9a88a8`, and the others of `27b0bcf`. The machines were other ones than before, so the gain over the second run is not all the code's.
+
+- With 25,000 users, connecting took 16 s, where ten nodes had taken 48. From five times the peak on, 595,902 operations failed. The 200 that were sampled had all been refused as overloaded. At ten times, 500,000 a second were answered, of 630,000.
+  From outside, over half a minute of that run, the median machine used 48% of its CPU and the busiest 70%. So it is not all cores that run out.
+- At seven times with 4,000 users, 19,100 saves a second were answered, of 21,000.
+- With 12 million files the medians were 19 and 43 ms, against 58 and 64 for `0cdb90b`. The aim of half its p99s is met for reads, and missed for saves. From outside, the busiest nodes used 85% of their CPU, just after the import.
+  But `0cdb90b`'s line once had [p99s of 15 and 20 ms](runs-before-pins.md#twelve-million-files) on other machines. One run each cannot exclude that the hosts were busier during its turn.
+- **The tree took three tries to load.** With 320 devices importing, some processes finished in 108 s, while updates of others waited for over 120 s. With 80, a device with only four callers was refused as overloaded.
+  [That was a bug](testing-the-window.md). Once it was fixed, 80 devices loaded the tree in 143 s. The run with 320 was not repeated.
