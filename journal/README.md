@@ -574,3 +574,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [a-pause-as-long-as-the-wait](a-pause-as-long-as-the-wait.md): why a distant copy of a home starved.
 - [an-overtaken-rewrite-is-ordered-first](an-overtaken-rewrite-is-ordered-first.md): superseded, since it could lose a write.
 - [a-write-follows-the-last-lock](a-write-follows-the-last-lock.md): superseded with it.
+- [an-open-took-itself-for-a-reader](an-open-took-itself-for-a-reader.md): why a write for the end failed by chance.
