@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# /team is for a group, and /team/out has readers of its own, as docs/tokens.md advises for a job's directory. Bob makes
+# a token for /team/out, and is then taken out of the group. He can no longer read or write anything in /team/out.
+# But new jobs under his token still read what colleagues save there afterwards, and overwrite their files.
+# Breaks A100 (a job can do only what its token's maker may do at that moment) and A83 (reaching a directory takes
+# being a reader of those above).
+# Cause: client/job.go, zoneOnTheWay, passes through a zone without asking whether the maker is its reader, and neither
+# the nodes (internal/core/state/token.go, TokenAdmits) nor apply ask about the zones above the nearest one.
+# CONTROL=1 takes him out of the readers of /team/out too.
+# Open bug: expected to fail.
+. "$(dirname "$0")/lib.bash"
+"$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
+inner=everyone; [ -n "$CONTROL" ] && inner=@team
+as alice group add team alice bob carol && as alice mkdir /team && as alice rule set /team --readers @team || exit 2
+as alice mkdir /team/out && as alice rule set /team/out --readers $inner || exit 2
+TOKEN=$(as bob token create /team/out) || exit 2
+job() { FORKGUARD_TOKEN=$TOKEN "$FG" --home $(mktemp -d $T/job.XXXX) "$@"; }
+echo before | job put - /team/out/x || exit 2
+as alice group remove team bob || exit 2
+echo "carol's" | as carol put - /team/out/new || exit 2
+as bob cat /team/out/new && exit 2
+echo "bob's" | as bob put - /team/out/new && exit 2
+got=$(job cat /team/out/new)
+echo "the job's" | job put - /team/out/new
+now=$(as carol cat /team/out/new) || exit 2
+[ -z "$got" ] && [ "$now" = "carol's" ] && exit 0
+echo "bob is refused, but his token's job read \"$got\", and the file is now \"$now\""
+exit 1

@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# A job mounts with "--stale 10s --writeback", which the help gives as the way to mount for builds. The root lists the
+# token's directory, but every call on that, or on anything in it, fails with EACCES. Nothing is logged.
+# FLAGS="--at now" shows the same for a snapshot that was made after the token.
+# Breaks A99 and docs/tokens.md (inside its directories a job may do whatever its maker may, on a mount too).
+# Cause: internal/access/mount/snapshot.go answers a lookup from the listings of all directories above, and a token
+# does not cover those. Only listVisible in mount/token.go knows that.
+# CONTROL=1 leaves out --stale.
+# Open bug: expected to fail.
+[ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare --mount bash "$0" "$@"
+. "$(dirname "$0")/lib.bash"
+"$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
+FLAGS=${FLAGS:---stale 10s --writeback}; [ -n "$CONTROL" ] && FLAGS=--writeback
+as bob mkdir /out && echo hello | as bob put - /out/f && TOKEN=$(as bob token create /out) || exit 2
+as alice snapshot add now >/dev/null || exit 2
+FORKGUARD_TOKEN=$TOKEN mount_as job $FLAGS
+[ "$(cat $T/job/out/f 2>$T/err)" = hello ] && exit 0
+echo "a job's mount with $FLAGS cannot read in the token's own directory: $(sed 's/.*: //' $T/err)"
+exit 1

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# A126; a limit in docs/known-issues.md. Alice's --writeback mount defers an append and is killed. Bob appends to the same log.
+# Her next mount does not save her line, though appends never conflict (a copy of the file is in unsaved/).
+# Cause: deferSave in internal/access/mount/writeback.go records an append as a whole file. CONTROL=1: Bob appends to another file.
+# Open bug: expected to fail.
+. "$(dirname "$0")/two.bash"
+mount_as alice --writeback; ALICE=${PIDS##* }; mount_as bob
+py $ALICE $(cat $C/nodes/*/pid) <<'PY' || exit 2
+os.mkdir(A + "/d"); save(A + "/d/log", b"start\n")
+kill_before_the_reply(lambda: save(A + "/d/first", b"x"), lambda: save(A + "/d/log", b"alice\n", "ab"))
+save(B + ("/d/other" if CONTROL else "/d/log"), b"bob\n", "ab")
+PY
+umount -l $T/alice; rmdir $T/alice; mount_as alice --writeback
+grep -q alice $T/bob/d/log || { echo "Alice's closed append never arrived:" $(cat $T/bob/d/log); exit 1; }

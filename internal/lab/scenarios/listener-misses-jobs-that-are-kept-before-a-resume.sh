@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# A listener is named and reachable. An administrator resumes, which ends all tokens. The servers keep one token's jobs on
+# a branch from before that. Job after job saves there and exits with 0, nobody else sees their files, and each sends its
+# receipt to the listener. The listener raises no alarm, and does not even warn.
+# Breaks A49 (a fork shows with nobody's help, unless the network blocks it or it is older than the first listener).
+# Cause: internal/device/gossip/checker.go, run, silently drops a datagram that stays Unplaced, as any of an earlier
+# generation does (internal/core/verify/placement.go). A short job makes no call, so no notes ever follow.
+# CONTROL=1 leaves out the resume. Needs root, for a network namespace.
+# Open bug: expected to fail.
+[ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -n bash "$0" "$@"
+. "$(dirname "$0")/lib.bash"
+ip link set lo up || exit 2
+"$FG" dev up $C --nodes 1 --hostile --users alice,bob,watch >/dev/null 2>&1 || exit 2
+as alice mkdir /out && as alice listener add watch 127.0.0.1:7070 && token=$(as bob token create /out) || exit 2
+"$FG" --home $C/users/watch listen 127.0.0.1:7070 2>$T/watch.log & PIDS="$PIDS $!"; disown
+for _ in $(seq 100); do grep -q 'swapping notes' $T/watch.log && break; sleep .1; done
+"$FG" dev attack $C fork bob || exit 2
+if [ -z "$CONTROL" ]; then head=$(as alice resume) && as alice resume $head || exit 2; fi
+as watch ls / >/dev/null || exit 2
+for i in $(seq 45); do
+  echo $i | FORKGUARD_TOKEN=$token "$FG" --home $T/job$i put - /out/f$i || exit 0
+  sleep 1
+  grep -qi 'alarm\|warning' $T/watch.log && exit 0
+done
+[ -z "$(as alice ls /out)" ] || exit 2
+echo "45 forked jobs succeeded in 45 s, their saves reach nobody, and the listener has said nothing"
+exit 1

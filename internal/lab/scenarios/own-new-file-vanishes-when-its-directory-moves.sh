@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# A4, A123, A125. A program on Alice's mount has created a file and still has it open. Bob moves its directory to another parent.
+# At the new path Alice's own mount lists no such file, and O_EXCL there succeeds. The first program's close then erases what the second has saved.
+# Cause: the directory gets a second node, and nodesOfDir in internal/access/mount/dir.go leaves out the first while that has its old path.
+# CONTROL=1: Bob renames the directory within its parent.
+# Open bug: expected to fail.
+. "$(dirname "$0")/two.bash"
+mount_as alice; mount_as bob
+py <<'PY'
+os.makedirs(A + "/x/d"); os.mkdir(A + "/y"); to = "/x/e" if CONTROL else "/y/d"
+fd = os.open(A + "/x/d/f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC); os.write(fd, b"first")
+os.rename(B + "/x/d", B + to); listed = os.listdir(A + to)
+try: save(A + to + "/f", b"second", "xb"); created = True
+except FileExistsError: created = False
+os.close(fd)
+if created or listed != ["f"]: bug("the mount listed", listed, "O_EXCL succeeded:", created, "and the file ends as", read(B + to + "/f"))
+PY

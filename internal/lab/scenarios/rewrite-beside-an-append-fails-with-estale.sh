@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# A125 (programs on one mount share a file as on a local disk). One program rewrites a file while others append to it. With no
+# other machine and no fault, some writes of the first fail with ESTALE. Cause: the kernel sets its size to 0 when an open with
+# O_TRUNC returns, even if an append came meanwhile. noteMovedAppend in internal/access/mount/size.go takes the next append's
+# offset for a sign of another machine's, and records a former end, at which checkPlace refuses writes. CONTROL=1: nobody appends.
+# Open bug: expected to fail.
+. "$(dirname "$0")/lib.bash"
+"$FG" dev up $C >/dev/null 2>&1 || exit 2
+mount_as alice; mkdir $T/alice/d && : >$T/alice/d/log || exit 2
+python3 - $T/alice/d/log <<'PY'
+import multiprocessing, os, sys, time
+log = sys.argv[1]; control = os.environ.get("CONTROL") == "1"; end = time.time() + (15 if control else 60)
+def append():
+    fd = os.open(log, os.O_WRONLY | os.O_APPEND)
+    while time.time() < end: os.write(fd, b"a line\n")
+for _ in range(0 if control else 3): multiprocessing.get_context("fork").Process(target=append, daemon=True).start()
+count = 0
+while time.time() < end:
+    fd = os.open(log, os.O_WRONLY | os.O_TRUNC); count += 1
+    try: os.write(fd, b"line 1\n"); os.write(fd, b"line 2\n")
+    except OSError as e: print(f"on a lone mount, a write of rewrite {count} failed: {e.strerror}"); sys.exit(1)
+    os.close(fd)
+PY

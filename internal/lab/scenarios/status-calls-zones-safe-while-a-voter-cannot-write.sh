@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Three nodes in three zones. Something fills node 2's disk, so it cannot write its log and serves nobody. For as long as that lasts,
+# "cluster status" and a new count by "cluster lost" say "zones: any one can be lost", and forkguard_node_zone_loss_safe is 1.
+# The operator takes zone a down on that word, and all reads and saves stop. Promises B12 and B13 (the line, "or the reason why not"), and B112.
+# Cause: riskToLog (internal/server/census/zones.go) counts a voter as working if it answers the block service's pings (Blocks.Silent),
+# though it takes no part in the log. CONTROL=1 leaves the disk alone.
+# Open bug: expected to fail.
+. "$(dirname "$0")/nodes.bash"
+zones=(a b c)
+init() { local n; for n; do "$FG" node init $T/n$n --addr 127.0.0.1:$((7400 + n)) --zone ${zones[n]} >$T/name$n || exit 2; done; }
+found 0 1 2
+mkdir -p $T/n2/data; mount -t tmpfs -o size=200m none $T/n2/data || exit 2; MOUNTS=$T/n2/data
+start 0 1 2; ready 0 1 2; save first
+[ -n "$CONTROL" ] || dd if=/dev/zero of=$T/n2/data/junk bs=1M 2>/dev/null
+# Ordinary small saves use up the part of the log that is allocated ahead.
+for i in $(seq 1000); do
+  head -c 20000 /dev/urandom | ada put - /small$i || bug "a save fails"
+  [ $((i % 50)) != 0 ] || is_ready 2 || break
+done
+[ -n "$CONTROL" ] || ! is_ready 2 || bug "node 2 still works"
+sleep 30
+ada cluster lost 2>&1 | grep -q "any one can be lost" && status_says "any one can be lost" || fine "the risk is reported"
+ada cluster status; stop 0
+as ada --timeout 45s ls /first >/dev/null || shows "status said that any zone can be lost, but without zone a nothing can be read"
+fine "the cluster goes on without zone a"
