@@ -7,7 +7,6 @@
 # Cause: with "membership" gone, pollResult.wait (internal/server/raftlog/rejoin.go) takes this for the first start. The later
 # nodes are strangers to them, and hearIntroduction (internal/server/node/introduce.go) listens only if the node is the sole voter.
 # CONTROL=1 keeps their membership files.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; save first
 for n in 3 4 5 6; do add $n; start $n; done; ready 3 4 5 6

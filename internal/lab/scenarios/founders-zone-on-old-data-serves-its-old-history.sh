@@ -5,7 +5,6 @@
 # device raises an alarm. Promises B8 (not ready until it has caught up) and B7 (only old disks on ALL voters raise alarms).
 # Cause: silentLastVoters (internal/server/raftlog/rejoin.go) compares the disk with the membership file only for a sole voter.
 # CONTROL=1 leaves their data as it is: they then wait for the others.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; save first
 stop 0 1 2; for n in 0 1 2; do cp -a $T/n$n/data $T/old$n; done; start 0 1 2; ready 0 1 2

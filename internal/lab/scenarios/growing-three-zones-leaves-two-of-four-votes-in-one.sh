@@ -5,7 +5,6 @@
 # a zone; one, if that would not make five voters".
 # Cause: newZoneLayout (internal/server/raftlog/zones.go) allows two votes in a zone by the nodes that the policy lists, not by those that can
 # vote, and crowding() takes exactly half of the votes for harmless. CONTROL=1 admits the second node only when it is started.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 zones=(a b c a b)
 init() { local n; for n; do "$FG" node init $T/n$n --addr 127.0.0.1:$((7400 + n)) --zone ${zones[n]} >$T/name$n || exit 2; done; }

@@ -5,7 +5,6 @@
 # Cause: node 2 asks and answers the other only at the address in its old policy, and no peer's report can give it the new one
 # (answerRecoveryRequest in internal/server/raftlog/rejoin.go, learnMembers in members.go). So neither ends its survey.
 # (A follower that is moved gets by on its farewell to the leader.) CONTROL=1 restarts the leader where it was.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; save first
 stop 2; save second

@@ -5,7 +5,6 @@
 # Cause: a node takes the log from the leader alone, at the address in its own old policy (follow, in
 # internal/server/raftlog/feed.go). Peers send their list of members only if it is longer (answerRecoveryRequest, rejoin.go),
 # and learnMembers (members.go) takes no new address. CONTROL=1 restarts node 1 where it was.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2 3 4; start 0 1 2 3 4; ready 0 1 2 3 4; save first
 stop 4

@@ -6,7 +6,6 @@
 # Cause: a node knows that it was emptied only by its membership file (RanBefore: !n.membership.firstRun, in
 # internal/server/node/node.go), which lies on the same disk by default. Without it, isRefilling (blocks/refill.go) excuses a silent node.
 # CONTROL=1 keeps the membership files: both nodes then wait for node 4, which is started on its old disk, and nothing is lost.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2 3 4 5; start 0 1 2 3 4 5; ready 0 1 2 3 4 5
 mkdir $T/files; for i in $(seq 200); do head -c 70K /dev/urandom >$T/files/$i; done

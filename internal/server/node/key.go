@@ -14,6 +14,10 @@ import (
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
+// neverRanName is an empty file beside the key, from when that is made until the node first has voters.
+// Only this proves that a node with no data has lost none.
+const neverRanName = "never-ran"
+
 // Init makes the key file dir/key unless it exists, and returns the public key.
 func Init(dir string) (format.PublicKey, error) {
 	path := filepath.Join(dir, "key")
@@ -23,6 +27,9 @@ func Init(dir string) (format.PublicKey, error) {
 		rand.Read(seed[:])
 		key = format.NewPrivateKey(seed)
 		if err = durable.MkdirAll(dir, 0o700); err == nil {
+			err = durable.WriteFile(filepath.Join(dir, neverRanName), nil)
+		}
+		if err == nil {
 			err = durable.WriteFile(path, fmt.Appendf(nil, "%x\n", seed))
 		}
 	}

@@ -12,13 +12,14 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/rebuild"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 const (
 	membershipName    = "membership"
-	membershipVersion = 3
+	membershipVersion = 4
 )
 
 // A membership is what a node must know of its cluster even if its data is lost or
@@ -34,6 +35,9 @@ type membership struct {
 	join      []format.Node
 	firstRun  bool // there was no file, and no policy has been seen yet
 	confirmed bool // saved has the nodes of a ledger that had caught up
+	neverRan  bool // the file neverRanName exists
+	// heard is a peer's list. Its addresses win for as long as its policy is newer than that of saved.
+	heard raftlog.Roster
 }
 
 type membershipRecord struct {
@@ -47,6 +51,9 @@ type membershipRecord struct {
 	listed []format.Node
 	// lastWorking is the newest cluster that is known to have had a leader.
 	lastWorking rebuild.Cluster
+	// committed are voters in the log of the cluster committedIn: see raftlog.Config.CommittedVoters.
+	committed   raftlog.CommittedVoters
+	committedIn rebuild.ID
 	// retired had been removed before a restore, which makes them active again. They may be gone at the next one.
 	retired []format.NodeID
 }
@@ -67,6 +74,10 @@ func (r *membershipRecord) Code(c *codec.Coder) {
 	}
 	if version > 2 {
 		r.lastWorking.Code(c)
+	}
+	if version > 3 {
+		r.committed.Code(c)
+		codec.Uint(c, &r.committedIn)
 	}
 	if version > 1 && c.More(len(r.retired) > 0) {
 		codec.Each(c, &r.retired, format.MaxNodes, codec.Uint)
@@ -91,6 +102,8 @@ func unseal(data []byte, v codec.Value) error {
 func openMembership(dir string, genesis *format.Genesis, join []format.Node) (*membership, error) {
 	m := &membership{path: filepath.Join(dir, membershipName), join: join}
 	founding := membershipRecord{fs: genesis.Amendment.Hash(), nodes: genesis.Amendment.Nodes}
+	_, err := os.Stat(filepath.Join(dir, neverRanName))
+	m.neverRan = err == nil
 	data, err := os.ReadFile(m.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		m.saved = founding
@@ -111,19 +124,48 @@ func openMembership(dir string, genesis *format.Genesis, join []format.Node) (*m
 
 // nodes returns the newest list that is known.
 func (m *membership) nodes() []format.Node {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.known()
+	nodes, _ := m.roster()
+	return nodes
 }
 
-func (m *membership) known() []format.Node {
+// roster returns those nodes, and the number of the policy that their addresses are from.
+func (m *membership) roster() (nodes []format.Node, policy uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.known(m.heard), max(m.saved.policy, m.heard.Policy)
+}
+
+// hear takes a peer's list, and reports whether that is another than before.
+func (m *membership) hear(heard raftlog.Roster) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	isNews := heard.Policy != m.heard.Policy || heard.Current != m.heard.Current
+	m.heard = heard
+	return isNews
+}
+
+func (m *membership) known(heard raftlog.Roster) []format.Node {
 	nodes := slices.Clone(m.saved.nodes)
+	for _, n := range heard.Nodes {
+		isKnown := int(n.ID) < len(nodes) && nodes[n.ID].Key == n.Key
+		planHasMovedIt := slices.ContainsFunc(m.saved.listed, func(old format.Node) bool { return samePlace(old, n) })
+		if isKnown && heard.Policy > m.saved.policy && !planHasMovedIt {
+			nodes[n.ID].Addr = n.Addr
+		}
+	}
 	edited := !slices.Equal(m.join, m.saved.join)
 	for i, n := range m.join {
+		hasItsKey := func(other format.Node) bool { return other.Key == n.Key }
+		told := slices.IndexFunc(heard.Nodes, hasItsKey)
+		// A peer that is ready has the addresses which would replace the line's on catching up.
+		isOutdated := told >= 0 && heard.Current && !slices.ContainsFunc(m.saved.listed, hasItsKey)
 		switch {
 		case i >= len(nodes):
+			if isOutdated {
+				n.Addr = heard.Nodes[told].Addr
+			}
 			nodes = append(nodes, n)
-		case edited && nodes[i].Key == n.Key:
+		case edited && nodes[i].Key == n.Key && !isOutdated:
 			nodes[i].Addr = n.Addr
 		}
 	}
@@ -171,7 +213,7 @@ func (m *membership) update(policy *state.Policy, caughtUp bool) error {
 // withPlannedAddresses returns a policy's nodes at the addresses of the last plan, and what is left of listed.
 func (m *membership) withPlannedAddresses(policy []format.Node, caughtUp bool) (nodes, listed []format.Node) {
 	nodes = slices.Clone(policy)
-	known := m.known()
+	known := m.known(raftlog.Roster{})
 	for _, old := range m.saved.listed {
 		i := int(old.ID)
 		if i >= min(len(nodes), len(known)) || !samePlace(nodes[i], old) || known[i].Key != old.Key {
@@ -203,6 +245,7 @@ func (m *membership) adopt(plan rebuild.Plan) error {
 	m.saved.nodes = plan.Nodes
 	m.saved.listed = plan.Listed
 	m.saved.voters = plan.Voters
+	m.saved.committed = raftlog.CommittedVoters{}
 	m.saved.join = m.join
 	m.dirty = true
 	return m.flush()
@@ -252,6 +295,31 @@ func (m *membership) saveVoters(voters []format.NodeID) error {
 	return m.flush()
 }
 
+// committedVoters returns the newest that are known of a cluster's log.
+func (m *membership) committedVoters(cluster rebuild.ID) raftlog.CommittedVoters {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.saved.committedIn != cluster {
+		return raftlog.CommittedVoters{}
+	}
+	return m.saved.committed
+}
+
+func (m *membership) saveVotersOf(cluster rebuild.ID, last []format.NodeID, committed raftlog.CommittedVoters) error {
+	m.mu.Lock()
+	m.saved.committed = committed
+	m.saved.committedIn = cluster
+	m.mu.Unlock()
+	return m.saveVoters(last)
+}
+
+// mayHaveRun reports whether the node may have had a part in some history.
+func (m *membership) mayHaveRun() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.neverRan || len(m.saved.voters) > 0
+}
+
 // retry writes the file if that has failed before. The failure was reported then.
 func (m *membership) retry() {
 	m.mu.Lock()
@@ -262,6 +330,12 @@ func (m *membership) retry() {
 func (m *membership) flush() error {
 	if !m.dirty {
 		return nil
+	}
+	if m.neverRan && len(m.saved.voters) > 0 { // the write below syncs the folder
+		if err := os.RemoveAll(filepath.Join(filepath.Dir(m.path), neverRanName)); err != nil {
+			return err
+		}
+		m.neverRan = false
 	}
 	err := durable.WriteFile(m.path, seal(&m.saved))
 	m.dirty = err != nil

@@ -129,9 +129,13 @@ func Start(c Config) (_ *Node, err error) {
 	if err := n.identify(); err != nil {
 		return nil, err
 	}
+	if n.membership.firstRun && n.membership.mayHaveRun() && !n.has(ledgerFolder) {
+		c.Logger.Warn("this node has lost its data and its membership, so it waits for nodes that have the history; unless the genesis lists them, give it a join line. " +
+			"If the file system has never run at all, make an empty file " + neverRanName + " beside each node's key, and restart them")
+	}
 	n.blocks, err = blocks.Open(blocks.Config{
 		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
-		RanBefore:      !n.membership.firstRun,
+		RanBefore:      !n.membership.firstRun || n.membership.mayHaveRun(),
 		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
 		IndexMemory:    c.TreeMemory / heap.TreePerIndex,
 		History:        history{n},
@@ -209,8 +213,8 @@ func (n *Node) identify() (err error) {
 }
 
 // setMembers passes on the newest nodes that are known, now that the ledger has the given
-// policy. It returns the list for the log.
-func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
+// policy. It returns what the log's SetMembers takes.
+func (n *Node) setMembers(policy *state.Policy, caughtUp bool) (forLog []format.Node, asOf uint64) {
 	err := n.membership.update(policy, caughtUp)
 	if caughtUp {
 		err = errors.Join(err, n.membership.noteWorking(n.cluster))
@@ -218,7 +222,7 @@ func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
 	if err != nil {
 		n.config.Logger.Error("cannot record the list of nodes", "error", err)
 	}
-	nodes := n.membership.nodes()
+	nodes, asOf := n.membership.roster()
 	before := *n.members.Swap(&nodes)
 	n.shutOutRemoved(before)
 	n.blocks.SetMembers(nodes)
@@ -228,12 +232,12 @@ func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
 		n.toldPolicy.Store(true)
 	}
 	// The log forgets no node. After a rollback it may know some that the policy does not.
-	forLog := slices.Clone(nodes)
+	forLog = slices.Clone(nodes)
 	for _, m := range before[min(len(before), len(nodes)):] {
 		m.State = format.NodeRemoved
 		forLog = append(forLog, m)
 	}
-	return forLog
+	return forLog, asOf
 }
 
 func (n *Node) voters() []format.NodeID {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/census"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/gc"
@@ -86,7 +87,10 @@ func (n *Node) openReplica() (*replica, error) {
 		Digest: r.digest, Keep: n.config.keep, Refusal: n.refusal(), Failed: n.fail, Partial: r.current.Load().ledger.Partial(),
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
-		LastVoters: n.membership.lastVoters(), SaveVoters: n.membership.saveVoters,
+		LastVoters: n.membership.lastVoters(), CommittedVoters: n.membership.committedVoters(n.cluster.ID), MayHaveRun: n.membership.mayHaveRun(),
+		SaveVoters: func(last []format.NodeID, committed raftlog.CommittedVoters) error {
+			return n.membership.saveVotersOf(n.cluster.ID, last, committed)
+		},
 		Unpack: n.keepBlocks, SyncParcels: n.blocks.Sync,
 	})
 	r.log.Store(log)
@@ -324,14 +328,15 @@ func (r *replica) hurryCheckpoint() {
 	}
 }
 
-// watchLeader tells the front of a new leader at once.
+// watchLeader tells the front of a new leader at once, and all parts of the addresses that the log has heard of.
 func (r *replica) watchLeader() {
 	for {
 		select {
 		case <-r.open.Done():
 			return
 		case <-r.log.Load().Changed():
-			if r.log.Load().Status().Ready && r.node.membership.unconfirmed() {
+			isReady, heard := r.log.Load().Status().Ready, r.log.Load().Heard()
+			if r.node.membership.hear(heard) || isReady && r.node.membership.unconfirmed() {
 				r.membersChanged()
 			}
 			r.current.Load().frontend.Tick()

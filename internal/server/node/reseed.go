@@ -48,6 +48,10 @@ func (n *Node) reseed() error {
 		if err := durable.WriteFile(n.path(salvageFile), nil); err != nil {
 			return err
 		}
+		// Those may be from a history that the others have left.
+		if err := n.membership.saveVotersOf(0, n.membership.lastVoters(), raftlog.CommittedVoters{}); err != nil {
+			return err
+		}
 		if err := errors.Join(n.setDataAside("ledger"), n.retireOtherLedgers(), n.setDataAside("log")); err != nil {
 			return err
 		}

@@ -2,10 +2,12 @@ package raftlog
 
 import (
 	"bytes"
+	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // An audit compares a restarted node's state with the leader's. If the voters have
@@ -14,6 +16,9 @@ import (
 // do not show that, as the new history uses them again. So both nodes sum up their
 // Machines just after the fence, before which the node is not ready.
 // After a survey there is no such fence, and they compare at the leader's first entry.
+//
+// An election says nothing of the winner's state. A leader that has not been compared since its survey
+// is not ready, and gives out no digest, fence or snapshot, until the voters have confirmed it: see auditLeader.
 type audit struct {
 	started  uint64 // the Machine's index at the start of this process
 	position        // of the fence
@@ -22,6 +27,7 @@ type audit struct {
 
 	owed    bool    // the node has ended a survey, and has not been compared since
 	opening opening // the last that the Machine has applied
+	dispute string  // for an operator, if the voters neither confirm this leader nor refute it
 }
 
 // An opening is a leader's first entry, and the digest of a Machine just after it.
@@ -72,14 +78,15 @@ func (l *Log) auditEntry(e *pb.Entry) {
 		l.audit.own = l.digest()
 		l.compareDigests(l.audit.own, l.audit.leaders)
 	}
-	if l.leading() && index >= l.leader.from {
-		l.audit.owed = false // the others are compared with this node
-	}
+	l.auditLeader()
 }
 
-// ownOpening returns the opening of this node's term, if it leads and has applied that.
+// ownOpening returns the opening for a report. A leader gives only that of its own term, once it is confirmed.
 func (l *Log) ownOpening() *opening {
-	if !l.leading() || l.machine.applied < l.leader.from {
+	if !l.leading() {
+		return new(l.audit.opening)
+	}
+	if l.audit.owed || l.machine.applied < l.leader.from {
 		return nil
 	}
 	own := opening{position: position{l.leader.term, l.leader.from}}
@@ -91,8 +98,78 @@ func (l *Log) ownOpening() *opening {
 
 // askForOpening is called at every tick.
 func (l *Log) askForOpening() {
-	if l.audit.owed && l.leader.known && !l.leading() {
+	switch {
+	case !l.audit.owed || !l.leader.known:
+	case l.leading():
+		for _, id := range without(l.voters.ids, l.cfg.Self) {
+			l.send(id, message{recoveryRequest: l.newRecoveryRequest()})
+		}
+		l.auditLeader()
+	default:
 		l.send(l.leader.id, message{recoveryRequest: l.newRecoveryRequest()})
+	}
+}
+
+// A verdict is what a voter's state says of the leader's.
+type verdict int
+
+const (
+	verdictSilent   verdict = iota
+	verdictPending          // it has yet to apply the leader's first entry
+	verdictAbstains         // it has no state to compare
+	verdictAgrees
+	verdictDiffers
+	verdicts
+)
+
+func (l *Log) verdictOf(id format.NodeID) verdict {
+	if id == l.cfg.Self {
+		return verdictAgrees
+	}
+	p := l.peers[id]
+	if p == nil || p.report == nil || l.ticks-p.reported > graceTicks {
+		return verdictSilent
+	}
+	r, own := p.report, l.audit.opening
+	isComparable := r.opening != nil && r.opening.position == own.position && len(r.opening.digest) > 0 && len(own.digest) > 0
+	needsSnapshot := r.lacksState || r.applied < l.entries.base.index && !l.entries.has(r.last)
+	switch {
+	case isComparable && bytes.Equal(r.opening.digest, own.digest):
+		return verdictAgrees
+	case isComparable:
+		return verdictDiffers
+	case needsSnapshot || r.applied >= l.leader.from:
+		return verdictAbstains
+	}
+	return verdictPending
+}
+
+// auditLeader compares a leader that owes its audit with the voters. A quorum decides either way.
+// Voters that abstain count for the leader only if no other that answers can still contradict it.
+func (l *Log) auditLeader() {
+	a := &l.audit
+	a.dispute = ""
+	if !a.owed || !l.leading() || l.machine.applied < l.leader.from {
+		return
+	}
+	var by [verdicts][]format.NodeID
+	for _, id := range l.voters.ids {
+		v := l.verdictOf(id)
+		by[v] = append(by[v], id)
+	}
+	support := len(by[verdictAgrees])
+	if len(by[verdictDiffers])+len(by[verdictPending]) == 0 {
+		support += len(by[verdictAbstains])
+	}
+	switch {
+	case a.started >= l.leader.from || len(by[verdictDiffers]) >= l.voters.quorum():
+		l.failAudit()
+	case support >= l.voters.quorum():
+		a.owed = false
+		l.wakeFeeds(true)
+	case len(by[verdictDiffers]) > 0:
+		a.dispute = fmt.Sprintf("nodes %v have another history than this node, and neither has a quorum; start the other voters, "+
+			"or stop the nodes whose history is to give way, and run 'forkguard node rejoin' on each", by[verdictDiffers])
 	}
 }
 

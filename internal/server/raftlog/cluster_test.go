@@ -227,14 +227,14 @@ func (c *cluster) members() (members []format.Node) {
 func (c *cluster) announce() {
 	for _, n := range c.all() {
 		if l := n.log.Load(); l != nil {
-			l.SetMembers(c.members())
+			l.SetMembers(c.members(), 0)
 		}
 	}
 }
 
 func (c *cluster) start(nodes ...*testNode) {
 	for _, n := range nodes {
-		n.open(c.config).SetMembers(c.members())
+		n.open(c.config).SetMembers(c.members(), 0)
 	}
 }
 

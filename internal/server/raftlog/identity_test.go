@@ -21,7 +21,7 @@ func TestTheOldProcessOfAMovedNodeNoLongerCounts(t *testing.T) {
 	members := c.members()
 	members[moved.ID].Addr = leader.Addr
 	for _, n := range c.except(moved) {
-		n.log.Load().SetMembers(members)
+		n.log.Load().SetMembers(members, 0)
 	}
 	c.eventually("the old process has lost its leader", func() bool { return !moved.status().HasLeader })
 	leader.save(1, 100)
@@ -117,7 +117,7 @@ func TestAMovedNodeVotesOnlyOnceEnoughVotersKnowOfTheMove(t *testing.T) {
 	leader := c.leader()
 	unaware := c.except(leader, moved)[0]
 	before[moved.ID].Addr = leader.Addr // where nothing answers to its key
-	unaware.log.Load().SetMembers(before)
+	unaware.log.Load().SetMembers(before, 0)
 	c.start(moved)
 	c.eventually("the new process has been given a fence", func() bool {
 		l := moved.log.Load()

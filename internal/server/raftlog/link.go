@@ -333,6 +333,8 @@ func (l *Log) handleMessage(p *peer, m message) {
 		l.answerRecoveryRequest(p, m.recoveryRequest)
 	case m.report != nil:
 		l.receiveReport(p, m.report)
+	case m.roster != nil:
+		l.receiveRoster(*m.roster)
 	case m.shutdownNotice != nil:
 		l.receiveShutdownNotice(p, *m.shutdownNotice)
 	case m.delay != nil:

@@ -5,6 +5,12 @@
 // leader (feed.go) or another voter (relay.go). No node can tell that its disk is
 // old, so each starts as a learner and takes part only once that is safe (rejoin.go).
 //
+// Invariants:
+//   - A missing or old file never proves that nothing happened. A history is founded only by voters
+//     that all have proof of never having run, and a survey starts from the newest voters that anyone remembers.
+//   - No state is served or copied until it has been compared with a quorum's (audit.go).
+//   - The addresses of the newest policy that any peer knows win, without the log's help (roster.go).
+//
 // A log that cannot go on is never mended in place. A new one is seeded (seed.go).
 //
 // One mutex guards all state. Whichever goroutine brings an event also runs Raft
@@ -76,8 +82,12 @@ type Config struct {
 	// never passed a fence. They must be kept outside Dir, so that they tell of a past
 	// which an empty or old disk does not show.
 	LastVoters []format.NodeID
-	// SaveVoters is called when the voters change, before the change is written to Dir.
-	SaveVoters func([]format.NodeID) error
+	// CommittedVoters are kept with those, if they are of this log.
+	CommittedVoters CommittedVoters
+	// MayHaveRun says that LastVoters may have been lost. Such a node founds no history.
+	MayHaveRun bool
+	// SaveVoters is called when the voters change, before the change is written to Dir, and again once it is committed.
+	SaveVoters func(last []format.NodeID, committed CommittedVoters) error
 
 	// Digest sums up the Machine's state in up to 64 bytes. It is called between two
 	// Applies, and must not wait or call the Log. Without it, states are not compared.
@@ -148,7 +158,9 @@ type Log struct {
 	refusal string // why it has stopped by itself, if it has
 
 	members    []format.Node
-	membersSet bool // SetMembers has been called
+	membersSet bool   // SetMembers has been called
+	given      Roster // by that call
+	heard      Roster // the best that a peer has sent
 	peers      map[format.NodeID]*peer
 
 	leader            leadership
@@ -197,7 +209,7 @@ func Open(cfg Config) (*Log, error) {
 		entries: &entries{base: snapshotMeta{voters: founding}},
 		peers:   map[format.NodeID]*peer{},
 		feeds:   map[*feed]bool{},
-		rejoin:  rejoin{bootID: cfg.host.random() | 1},
+		rejoin:  rejoin{bootID: cfg.host.random() | 1, voters: cfg.CommittedVoters.set()},
 		machine: machineProgress{applied: durable, durable: durable, broken: cfg.Partial, wake: newSignal()},
 		audit:   audit{started: durable},
 		delay:   delayMeter{started: now, lastTick: now, windowBegan: now},
@@ -279,7 +291,7 @@ func (l *Log) admit(key format.PublicKey) *peer {
 // Status returns the node's present view.
 func (l *Log) Status() Status { return *l.status.Load() }
 
-// Changed is signalled when the leader, the term or Ready changes. It is for
+// Changed is signalled when the leader, the term, Ready or Heard changes. It is for
 // one receiver.
 func (l *Log) Changed() <-chan struct{} { return l.changed }
 
@@ -297,6 +309,9 @@ func (l *Log) publishStatus() {
 		Voters:    l.voters.ids,
 		Trouble:   l.trouble(),
 	}
+	if s.Ready && !l.heard.Current { // it may be from a history that was given up
+		l.heard = Roster{}
+	}
 	old := l.status.Load()
 	news := s.Leader != old.Leader || s.HasLeader != old.HasLeader || s.Term != old.Term || s.Ready != old.Ready
 	if news || s.Stopped != old.Stopped || s.Commit != old.Commit || s.Applied != old.Applied || s.Voter != old.Voter || s.Trouble != old.Trouble || !slices.Equal(s.Voters, old.Voters) {
@@ -313,6 +328,8 @@ func (l *Log) trouble() string {
 		return l.refusal
 	case l.disk.failing:
 		return "it cannot write to its disk: see its log"
+	case l.leading():
+		return l.audit.dispute
 	case l.leader.known:
 		return ""
 	}

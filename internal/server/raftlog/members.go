@@ -35,6 +35,20 @@ func (v *voterSet) Code(c *codec.Coder) {
 	}
 }
 
+// CommittedVoters are the voters as of a committed entry. The zero value says nothing.
+type CommittedVoters struct {
+	IDs   []format.NodeID
+	Since uint64 // the index of the entry that made them the voters
+}
+
+// Code implements codec.Value.
+func (v *CommittedVoters) Code(c *codec.Coder) {
+	codec.Each(c, &v.IDs, MaxVoters, codec.Uint)
+	codec.Uint(c, &v.Since)
+}
+
+func (v CommittedVoters) set() voterSet { return voterSet{v.IDs, v.Since} }
+
 // foundingVoters are the first active nodes, as far as the failure zones allow.
 func foundingVoters(founders []format.Node) (v voterSet) {
 	zones := newZoneLayout(founders)
@@ -112,11 +126,12 @@ func (l *Log) changeVoters(e *pb.Entry) {
 	}
 }
 
-// SetMembers gives the log the current list of nodes. It never waits, and may
-// be called from Apply. The leader moves the votes to active nodes that work.
-func (l *Log) SetMembers(nodes []format.Node) {
+// SetMembers gives the log the current list of nodes, and the number of the policy that their addresses are from.
+// It never waits, and may be called from Apply. The leader moves the votes to active nodes that work.
+func (l *Log) SetMembers(nodes []format.Node, policy uint64) {
 	l.mu.Lock()
 	defer l.unlock()
+	l.given = Roster{Policy: policy, Nodes: nodes}
 	l.learnMembers(nodes)
 	for _, n := range nodes {
 		l.members[l.memberIndex(n.ID)] = n
@@ -187,10 +202,12 @@ func (l *Log) dead(id format.NodeID) bool {
 
 // reconcile is the leader taking one step towards the right voters.
 func (l *Log) reconcile() {
-	if l.disk.failing || l.stuck() || l.lagging() || l.needsSnapshot() || !l.active(l.cfg.Self) {
+	if l.disk.failing || l.stuck() || l.lagging() || l.needsSnapshot() {
 		if l.transferLeadership() {
 			return
 		}
+	} else if !l.active(l.cfg.Self) && l.handOverToDrain() {
+		return
 	}
 	// Only a Machine that is up to date has passed on the present members.
 	if !l.caughtUp() || l.machine.applied < l.leader.from || l.transferring() || l.changePending() {
@@ -198,7 +215,7 @@ func (l *Log) reconcile() {
 	}
 	zones, learners := newZoneLayout(l.members), l.promotableLearners()
 	keepers := slices.DeleteFunc(slices.Clone(l.voters.ids), func(id format.NodeID) bool { return !l.active(id) || l.dead(id) })
-	if spare, found := zones.nextVoter(l.voters.ids, keepers, learners); found && len(l.voters.ids) < MaxVoters {
+	if spare, found := zones.nextVoter(l.voters.ids, keepers, learners); found && zones.mayAdd(spare, l.voters.ids, keepers, learners) {
 		l.peers[spare].promoted = l.ticks
 		l.proposeChange(pb.ConfChangeAddNode, spare)
 		return
@@ -217,6 +234,10 @@ func (l *Log) reconcile() {
 			// Four voters survive no more losses than three, so a dead fourth only does harm. A dead
 			// second keeps its vote, or the log would be left on one disk.
 			return hasSpare || len(l.voters.ids) == 4
+		}
+		isSettled := l.ticks-max(l.leader.heard, l.leader.changed) > staleTicks // so no learner's report is still to come
+		if isSettled && len(keepers) == len(l.voters.ids) && !zones.survivesAnyLoss(l.voters.ids) && zones.survivesAnyLoss(rest) {
+			return true
 		}
 		return zones.isOverLimit(keepers, id) && (hasSpare || len(keepers) > zones.seats)
 	}
@@ -237,6 +258,7 @@ func (l *Log) changeAfter(index uint64) bool {
 }
 
 func (l *Log) proposeChange(kind pb.ConfChangeType, id format.NodeID) {
+	l.leader.changed = l.ticks
 	l.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(raftID(id))})
 }
 
@@ -280,6 +302,17 @@ func (l *Log) othersActive() bool {
 }
 
 func (l *Log) transferring() bool { return l.raft.BasicStatus().LeadTransferee != raft.None }
+
+// handOverToDrain reports whether it has begun a transfer. Raft takes no proposal during one, and
+// the others may all decline, so a leader that is fit to work leaves growing gaps between its tries.
+func (l *Log) handOverToDrain() bool {
+	if l.ticks < l.leader.handOverAfter || !l.transferLeadership() {
+		return false
+	}
+	l.leader.handOverAfter = l.ticks + electionTicks + electionTicks<<min(l.leader.handOvers, 3)
+	l.leader.handOvers++
+	return true
+}
 
 // transferLeadership asks a voter that is up to date to lead, and reports whether there is one.
 func (l *Log) transferLeadership() bool {

@@ -24,6 +24,7 @@ type message struct {
 	item            []byte
 	recoveryRequest *recoveryRequest
 	report          *peerReport
+	roster          *Roster
 	shutdownNotice  *position
 	syncedIndex     *position // a term, and the last index that the sender has acknowledged in it
 	delay           *delayReport
@@ -45,6 +46,7 @@ func (m *message) Code(c *codec.Coder) {
 	c.Bytes(&m.item, MaxItem)
 	codec.Option(c, &m.recoveryRequest)
 	codec.Option(c, &m.report)
+	codec.Option(c, &m.roster)
 	codec.Option(c, &m.shutdownNotice)
 	codec.Option(c, &m.syncedIndex)
 	codec.Option(c, &m.delay)
@@ -54,7 +56,7 @@ func (m *message) bulky() bool {
 	if m.raft != nil {
 		return (*pb.Message)(m.raft).GetType() == pb.MsgApp
 	}
-	return m.recoveryRequest == nil && m.report == nil && m.syncedIndex == nil && m.delay == nil
+	return m.recoveryRequest == nil && m.report == nil && m.roster == nil && m.syncedIndex == nil && m.delay == nil
 }
 
 func (m *message) size() int {
@@ -63,6 +65,9 @@ func (m *message) size() int {
 	}
 	if m.report != nil {
 		return 100 + sizeOf(m.report.entries...)
+	}
+	if m.roster != nil {
+		return 100 * len(m.roster.Nodes)
 	}
 	return 100 + len(m.item)
 }

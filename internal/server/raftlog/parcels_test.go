@@ -46,7 +46,7 @@ func clusterWithMailboxes(t *testing.T, size int, config Config) (*cluster, []ma
 	c, boxes := newCluster(t, size, config), make([]mailbox, size)
 	c.kill(c.nodes...)
 	for i, n := range c.nodes {
-		n.open(boxes[i].config(config)).SetMembers(c.members())
+		n.open(boxes[i].config(config)).SetMembers(c.members(), 0)
 	}
 	c.settle(c.nodes...)
 	return c, boxes
@@ -105,7 +105,7 @@ func TestAVoterKeepsTheParcelsOfEntriesThatItSkipsForASnapshot(t *testing.T) {
 	c.kill(voter)
 	voter.durable = before
 	var box mailbox
-	voter.open(box.config(Config{Partial: true})).SetMembers(c.members())
+	voter.open(box.config(Config{Partial: true})).SetMembers(c.members(), 0)
 	c.settle(c.nodes...)
 	if _, synced := box.contents(); len(synced) < len(c.nodes) {
 		t.Fatalf("it has made only the parcels %v durable", synced)

@@ -42,6 +42,10 @@ type leadership struct {
 	heard int    // a tick
 	from  uint64 // on the leader, the index of its first entry
 	moved int    // on the leader, the last tick at which it committed an entry, or had none to commit
+
+	changed       int // on the leader, the tick at which it last proposed a change of voters
+	handOvers     int // on a draining leader, how often it has tried to hand over
+	handOverAfter int // the tick before which it does not try again
 }
 
 func (l *Log) leading() bool { return l.leader.known && l.leader.id == l.cfg.Self }
@@ -395,6 +399,7 @@ func (l *Log) tick() {
 	l.measureDelay()
 	l.anchorIdleLog()
 	l.askForOpening()
+	l.tellSilentPeers()
 	if l.leading() || l.mayCampaign() && l.ticks%l.electionStretch() == 0 {
 		l.raft.Tick()
 	}

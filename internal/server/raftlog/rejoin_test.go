@@ -369,7 +369,7 @@ func TestEmptyNodeFindsALeaderThatItNeverKnew(t *testing.T) {
 	c.awaitVoters(c.nodes[1], 2)
 	c.kill(c.nodes[0])
 	c.nodes[0].putBack(image{})
-	c.nodes[0].open(c.config).SetMembers(c.founders)
+	c.nodes[0].open(c.config).SetMembers(c.founders, 0)
 	c.nodes[0].save(5, 100)
 }
 

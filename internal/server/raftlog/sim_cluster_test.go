@@ -35,6 +35,8 @@ type simulation struct {
 	awaiter *task
 
 	zones string // a letter for each node's failure zone, if they have any
+	// keepsCommittedVoters is off in most tests, since the other rules must hold for a node that has lost those.
+	keepsCommittedVoters bool
 
 	// These differ from one schedule to the next.
 	config   Config
@@ -75,6 +77,8 @@ type simNode struct {
 	planned    int             // how many members a rebuild has told it of, which is kept there too
 	copies     []simDisk       // earlier states of the disk
 	lastTerm   uint64          // the highest in which a process of it has died
+
+	committedVoters CommittedVoters // kept with lastVoters
 
 	syncTime     time.Duration
 	applyTime    time.Duration
@@ -247,9 +251,13 @@ func (s *simulation) boot(n *simNode) {
 	config.SetTerm = func(term uint64) { p.machine.term = term }
 	config.Term = func() uint64 { return p.machine.state.Term }
 	config.LastVoters = n.lastVoters
-	config.SaveVoters = func(voters []format.NodeID) error {
+	if s.keepsCommittedVoters {
+		config.CommittedVoters = n.committedVoters
+	}
+	config.SaveVoters = func(voters []format.NodeID, committed CommittedVoters) error {
 		if !p.dead {
 			n.lastVoters = voters
+			n.committedVoters = committed
 		}
 		return nil
 	}

@@ -169,7 +169,7 @@ func (m *simMachine) announce() {
 	for i := range members {
 		members[i].State = m.state.States[i]
 	}
-	m.log.SetMembers(members)
+	m.log.SetMembers(members, 0)
 }
 
 func (m *simMachine) Durable() uint64 {

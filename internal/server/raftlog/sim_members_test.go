@@ -18,7 +18,7 @@ func TestANodeThatWentDownBeforeItWasUndrainedGetsNoVote(t *testing.T) {
 			members := s.members(2)
 			members[drained.id].State = state
 			for _, n := range s.up() {
-				n.process.log.SetMembers(members)
+				n.process.log.SetMembers(members, 0)
 			}
 		}
 		setState(format.NodeDraining)

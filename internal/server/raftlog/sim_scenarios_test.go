@@ -636,7 +636,7 @@ func (s *simulation) restartBothAsOneOfTwoLeaves() {
 	leaving := others[0]
 	members := s.members(2)
 	members[leaving.id].State = format.NodeDraining
-	leader.process.log.SetMembers(members)
+	leader.process.log.SetMembers(members, 0)
 	s.untilLog(leader, 2*time.Second, func(l *Log) bool { return !l.voters.has(leaving.id) })
 	leader.diskFull = true
 	s.cutPower(leaving)
@@ -770,7 +770,7 @@ func (s *simulation) returnAloneAsTheFounder() {
 	s.start(founder)
 	s.save(founder, 2*surveyTime)
 	if founder.disk.state.Members == 0 {
-		founder.process.log.SetMembers(s.members(len(s.nodes))) // as the list beside its key would
+		founder.process.log.SetMembers(s.members(len(s.nodes)), 0) // as the list beside its key would
 	}
 	s.recover()
 }

@@ -35,7 +35,7 @@ func TestVotesMoveOnceTheNodesHaveZones(t *testing.T) {
 			s.demandProgress(s.nodes)
 			s.zones = zones
 			for _, n := range s.up() {
-				n.process.log.SetMembers(s.members(len(zones)))
+				n.process.log.SetMembers(s.members(len(zones)), 0)
 			}
 			s.awaitSpreadVoters(voters)
 			s.demandProgress(s.nodes)

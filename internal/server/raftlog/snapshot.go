@@ -87,7 +87,7 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	l.mu.Lock()
 	l.machine.sending++
 	broken := l.lacksState()
-	unproven := !l.leading()
+	unproven := !l.leading() || l.audit.owed
 	l.mu.Unlock()
 	defer func() {
 		l.mu.Lock()
@@ -99,7 +99,7 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 		return errors.New("there is no snapshot that new here")
 	}
 	if unproven {
-		return errors.New("this node does not lead, so its state may be from another history")
+		return errors.New("this node is not a confirmed leader, so its state may be from another history")
 	}
 	out := bufio.NewWriterSize(s, wire.StreamChunk)
 	if err := l.cfg.Machine.Snapshot(out); err != nil {

@@ -67,6 +67,26 @@ func (z zoneLayout) crowding(voters []format.NodeID) (most int) {
 	return most
 }
 
+// survivesAnyLoss reports whether the voters have a quorum without any one zone.
+func (z zoneLayout) survivesAnyLoss(voters []format.NodeID) bool {
+	hasHalf := func(id format.NodeID) bool { return 2*z.inZoneOf(id, voters) >= len(voters) }
+	return z.spreads && !slices.ContainsFunc(voters, hasHalf)
+}
+
+// mayAdd reports whether spare is to get a vote now. Between three voters and five, a zone may have two of four.
+// That step is taken only if the next can follow at once: a fifth voter, or the removal of the one that spare replaces.
+func (z zoneLayout) mayAdd(spare format.NodeID, voters, keepers, candidates []format.NodeID) bool {
+	if len(voters) >= MaxVoters {
+		return false
+	}
+	more := append(slices.Clip(voters), spare)
+	if !z.survivesAnyLoss(voters) || z.survivesAnyLoss(more) || z.inZoneOf(spare, keepers) == 0 {
+		return true
+	}
+	_, hasFifth := z.nextVoter(more, append(slices.Clip(keepers), spare), candidates)
+	return hasFifth
+}
+
 // nextVoter picks the first of some candidates from the zone with the fewest keepers:
 // those voters that are neither dead nor leaving.
 func (z zoneLayout) nextVoter(voters, keepers, candidates []format.NodeID) (best format.NodeID, found bool) {

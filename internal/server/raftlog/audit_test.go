@@ -1,0 +1,74 @@
+package raftlog
+
+import (
+	"strings"
+	"testing"
+)
+
+// electForeigner restarts three voters, gives the last the state of another history, and has that one elected.
+// The first loses its disk meanwhile, if wipe is set.
+func electForeigner(t *testing.T, wipe bool) (c *cluster, foreigner *testNode) {
+	c = newCluster(t, 3, Config{Keep: 1})
+	foreigner = c.nodes[2]
+	c.leader().save(5, 100)
+	c.settle(c.nodes...)
+	c.eventually("the log is compacted", func() bool { return foreigner.log.Load().Base() > 0 })
+	c.kill(c.nodes...)
+	foreigner.durable = c.oracle.newest()
+	foreigner.durable.Chain[0] ^= 1
+	foreigner.foreign = true
+	if wipe {
+		c.nodes[0].putBack(image{})
+	}
+	for _, n := range c.except(foreigner) {
+		l := n.open(c.config)
+		l.mu.Lock()
+		l.restUntil = 1 << 30
+		l.mu.Unlock()
+		l.SetMembers(c.members(), 0)
+	}
+	c.start(foreigner)
+	return c, foreigner
+}
+
+// replaceForeigner stops it, and demands that the others go on.
+func replaceForeigner(c *cluster, foreigner *testNode) {
+	foreigner.log.Swap(nil).halt()
+	foreigner.putBack(image{})
+	foreigner.foreign = false
+	for _, n := range c.except(foreigner) {
+		l := n.log.Load()
+		l.mu.Lock()
+		l.restUntil = 0
+		l.mu.Unlock()
+	}
+	c.start(foreigner)
+	c.nodes[1].save(1, 100)
+	c.settle(c.nodes...)
+}
+
+func TestAVoterWithAnotherHistoryStopsIfItIsElected(t *testing.T) {
+	t.Parallel()
+	c, foreigner := electForeigner(t, false)
+	c.eventually("the voter is ready or has stopped", func() bool {
+		s := foreigner.status()
+		return s.Ready || s.Trouble == otherHistory
+	})
+	if foreigner.status().Ready {
+		t.Fatal("it is ready")
+	}
+	replaceForeigner(c, foreigner)
+}
+
+func TestALeaderWithAnotherHistoryDoesNotWinOverAnEmptyVoter(t *testing.T) {
+	t.Parallel()
+	c, foreigner := electForeigner(t, true)
+	c.eventually("the leader is ready or says why not", func() bool {
+		s := foreigner.status()
+		return s.Ready || strings.Contains(s.Trouble, "another history") && c.nodes[0].status().Voter && c.nodes[1].status().Voter
+	})
+	if foreigner.status().Ready {
+		t.Fatal("it is ready")
+	}
+	replaceForeigner(c, foreigner)
+}
