@@ -50,3 +50,6 @@ So a header says its own form. Tests also demand a ledger's version and services
 | scratch rules and zones | apply 5, ledger 6, `forkguard5/*`, `forkguard-blocks/3`. A zone is behind bit 256 of a node's state, so bit 8 of `parts` and membership 4 are free |
 | pins | ledger 7, journal 7, notes 4, `forkguard6/*`, `forkguard3/notes`; domains 23 to 25, 28 (the roster) and 29 (an epoch's changes of pins); frames 13 and 14. Archive call 21 is free |
 | kept for tokens and quotas | apply 6, ledger 8, frames from 15, and their bits, domains, letters and calls above |
+
+**After c5aac43.** Its formats are frozen as `v9` and `cluster-c5aac43`. The fixes since share one step: apply 7, ledger 9, `forkguard8/*`, `forkguard-blocks/5`,
+and a new name for each of the log's services, so that nodes which apply differently never share a log.

@@ -231,7 +231,8 @@ const (
 	ApplyCharter       = 4 // nodes, administrators and generations come from a charter
 	ApplyZones         = 5 // nodes can have zones, and rules can be scratch
 	ApplyTokens        = 6 // users can make tokens, and jobs work under them
-	ApplyVersion       = ApplyTokens
+	ApplyBars          = 7 // a purge bars its roots first, and a job may do only what its token's maker may
+	ApplyVersion       = ApplyBars
 )
 
 // Settings are the policy's single values.

@@ -112,11 +112,11 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/11"
-	serviceBulk     wire.Service = "forkguard-order-bulk/6"
-	serviceFeed     wire.Service = "forkguard-order-feed/6"
-	serviceRelay    wire.Service = "forkguard-order-relay/5"
-	serviceSnapshot wire.Service = "forkguard-order-snapshot/5"
+	serviceControl  wire.Service = "forkguard-order-control/12"
+	serviceBulk     wire.Service = "forkguard-order-bulk/7"
+	serviceFeed     wire.Service = "forkguard-order-feed/7"
+	serviceRelay    wire.Service = "forkguard-order-relay/6"
+	serviceSnapshot wire.Service = "forkguard-order-snapshot/6"
 )
 
 // Services are those whose connections Serve takes.
