@@ -54,6 +54,8 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("ETag", `"0"`)
 	switch {
+	case r.URL.Query().Has("versioning"):
+		io.WriteString(w, "<VersioningConfiguration/>")
 	case key == "":
 		s.list(w, r.URL.Query())
 	case r.Method == http.MethodDelete:

@@ -4,7 +4,6 @@
 # The operator takes zone a down on that word, and all reads and saves stop. Promises B12 and B13 (the line, "or the reason why not"), and B112.
 # Cause: riskToLog (internal/server/census/zones.go) counts a voter as working if it answers the block service's pings (Blocks.Silent),
 # though it takes no part in the log. CONTROL=1 leaves the disk alone.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 zones=(a b c)
 init() { local n; for n; do "$FG" node init $T/n$n --addr 127.0.0.1:$((7400 + n)) --zone ${zones[n]} >$T/name$n || exit 2; done; }

@@ -146,12 +146,14 @@ type Pong struct {
 	Generation uint64
 	Full       bool   // its disk is down to the reserve
 	Free       uint64 // bytes on its disk
+	CutOff     bool   // it takes no part in the log
 }
 
 func (p *Pong) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Generation)
 	c.Bool(&p.Full)
 	codec.Uint(c, &p.Free)
+	c.Bool(&p.CutOff)
 }
 
 // A Refill asks a node to send the caller all the blocks that the caller owns and lacks.

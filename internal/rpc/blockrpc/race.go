@@ -87,6 +87,7 @@ type outcome[T any] struct {
 func (r *hedgedCall[T]) run(ctx context.Context) (value T, err error) {
 	r.outcomes = make(chan outcome[T], maxRunning)
 	var deniedSince time.Time
+	began := time.Now()
 	err = r.client.pool.Retry(ctx, func() (bool, error) {
 		nodes := r.nodes()
 		last, denied := r.round(ctx, nodes)
@@ -101,6 +102,9 @@ func (r *hedgedCall[T]) run(ctx context.Context) (value T, err error) {
 			return time.Since(deniedSince) >= r.grace, ErrMissing
 		}
 		deniedSince = time.Time{}
+		if err := r.client.review(began); err != nil {
+			return true, err
+		}
 		if last.denies() {
 			return false, errors.New("some nodes do not answer")
 		}

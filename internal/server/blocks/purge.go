@@ -54,9 +54,6 @@ func (s *Store) eraseObjects(ctx context.Context, blocks []format.Hash) error {
 	if err := s.checkOwner(ctx); err != nil { // or a trial on a restored copy would take the original's blocks
 		return err
 	}
-	if s.remote.KeepsDeleted(ctx) {
-		s.Logger.Warn("the bucket has versioning and no rule that expires old versions, so it keeps purged blocks; see docs/space.md")
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	for _, h := range blocks {

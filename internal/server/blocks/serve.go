@@ -129,7 +129,7 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 	switch kind {
 	case blockrpc.KindPing:
 		mine := s.space()
-		return &blockrpc.Pong{Generation: s.generation.Load(), Full: mine.full, Free: mine.free}, nil
+		return &blockrpc.Pong{Generation: s.generation.Load(), Full: mine.full, Free: mine.free, CutOff: s.CutOff != nil && s.CutOff()}, nil
 	case blockrpc.KindRefill:
 		var refill blockrpc.Refill
 		if err := codec.Decode(request, &refill); err != nil {

@@ -43,6 +43,7 @@ type health struct {
 	seen                  time.Time
 	generation            uint64
 	pinging, silent, dead bool
+	cutOff                bool // see blockrpc.Pong
 	nameless              bool // the log has said that DNS gives no address for it
 	space
 }
@@ -84,7 +85,7 @@ func (s *Store) ping(n *format.Node, h *health) {
 		if h.silent {
 			s.endRest()
 		}
-		*h = health{seen: time.Now(), generation: pong.Generation, space: space{pong.Free, pong.Full}}
+		*h = health{seen: time.Now(), generation: pong.Generation, cutOff: pong.CutOff, space: space{pong.Free, pong.Full}}
 	} else if h.silent = true; !h.dead && time.Since(h.seen) > s.timing.dead {
 		h.dead = true
 		s.Logger.Warn("a node stays silent: copying its blocks elsewhere", "node", n.ID, "error", err)
@@ -99,10 +100,15 @@ func (s *Store) dead(n *format.Node) bool {
 	return h != nil && h.dead
 }
 
-// Silent returns the other nodes that have not answered their last ping.
-func (s *Store) Silent() (ids []format.NodeID) {
+// OutOfWork returns the nodes on which no save can count: they are silent, take no part in the log, or have a full disk.
+func (s *Store) OutOfWork() (ids []format.NodeID) {
+	if s.space().full {
+		ids = append(ids, s.Self)
+	}
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
 	for _, n := range s.members.Load().others {
-		if s.silent(&n) {
+		if h := s.watcher.peers[n.ID]; h != nil && (h.silent || h.cutOff || h.full) {
 			ids = append(ids, n.ID)
 		}
 	}

@@ -16,19 +16,19 @@ func (c *Census) judgeZones(r *result) *wire.ZoneVerdict {
 	if len(format.FailureZoneSizes(nodes)) == 0 {
 		return nil
 	}
-	risk := cmp.Or(riskToLog(nodes, c.Blocks.Voters(), c.Blocks.Silent()), riskToBlocks(nodes, r))
+	risk := cmp.Or(riskToLog(nodes, c.Blocks.Voters(), c.Blocks.OutOfWork()), riskToBlocks(nodes, r))
 	return &wire.ZoneVerdict{InOneZone: r.inOneZone, Risk: risk}
 }
 
 // riskToLog says why the log might stop without one of the zones, or nothing.
-func riskToLog(nodes []format.Node, voters, silent []format.NodeID) string {
+func riskToLog(nodes []format.Node, voters, outOfWork []format.NodeID) string {
 	sizes := format.FailureZoneSizes(nodes)
 	if len(sizes) < format.MinFailureZones {
 		return fmt.Sprintf("that takes %d zones, and the active nodes are in %d", format.MinFailureZones, len(sizes))
 	}
 	working, inZone := 0, map[format.FailureZone]int{}
 	for _, n := range nodes {
-		if slices.Contains(voters, n.ID) && !slices.Contains(silent, n.ID) {
+		if slices.Contains(voters, n.ID) && !slices.Contains(outOfWork, n.ID) {
 			working++
 			inZone[n.FailureZone]++
 		}

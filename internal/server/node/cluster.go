@@ -22,12 +22,20 @@ import (
 // has the newest cluster that it knows to have worked. If that has replaced the data's, the node is left behind.
 //
 // Only a cluster that has worked leaves others behind, so a restore that never got a quorum stops nobody.
+// Two that work, and of which neither has replaced the other, are rivals. No node can choose between their
+// histories, so both serve nobody for as long as they hear each other.
 
 // clusterFile is absent from the data of a file system's first cluster.
 const clusterFile = "cluster"
 
 // announceService carries a rebuild.Cluster that has worked, to a node that may be in another.
 const announceService wire.Service = "forkguard1/cluster"
+
+// The kind of its frame says whether that cluster still has a leader.
+const (
+	kindHasWorked wire.Kind = iota
+	kindWorks
+)
 
 const (
 	announceEvery   = time.Second
@@ -78,6 +86,11 @@ func (n *Node) refusal() string {
 	return ""
 }
 
+func (n *Node) hasWorkingRival() bool {
+	heard := n.rivalHeard.Load()
+	return heard != nil && time.Since(*heard) < foreignerTime
+}
+
 // announceAll tells the strays which cluster this node is in, once that has worked.
 func (n *Node) announceAll(ctx context.Context) {
 	told := map[format.NodeID]time.Time{}
@@ -105,7 +118,11 @@ func (n *Node) announce(ctx context.Context, to format.Node) {
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if conn.Send(0, &n.cluster) == nil {
+	kind := kindHasWorked
+	if n.replica.Load().log.Load().Status().HasLeader {
+		kind = kindWorks
+	}
+	if conn.Send(kind, &n.cluster) == nil {
 		conn.Recv() // until the peer has read it
 	}
 }
@@ -113,7 +130,7 @@ func (n *Node) announce(ctx context.Context, to format.Node) {
 // hearAnnouncement joins the caller's cluster if this node has nothing to lose, and otherwise notes if it is left behind.
 func (n *Node) hearAnnouncement(conn *wire.Conn) {
 	var working rebuild.Cluster
-	_, body, err := conn.Recv()
+	kind, body, err := conn.Recv()
 	if err != nil || codec.Decode(body, &working) != nil {
 		return
 	}
@@ -123,6 +140,9 @@ func (n *Node) hearAnnouncement(conn *wire.Conn) {
 	}
 	leavesBehind := working.Replaces(n.cluster.ID) && working.ID != last.ID
 	if !n.isEmpty() && !leavesBehind {
+		if kind == kindWorks && !working.Replaces(n.cluster.ID) && !n.cluster.Replaces(working.ID) {
+			n.rivalHeard.Store(new(time.Now()))
+		}
 		return
 	}
 	if !n.freeze() {
@@ -217,7 +237,7 @@ func (n *Node) foreignerTrouble() string {
 	case status.Stopped: // it knows more
 		return ""
 	case status.HasLeader && f.isRival:
-		return fmt.Sprintf("node %d is in another cluster that was not replaced by this one, so two histories may be served; "+
+		return fmt.Sprintf("node %d is in another cluster that was not replaced by this one, so neither serves while both have a leader; "+
 			"stop every node of the cluster that is to give way, and run 'forkguard node rejoin' on each", f.id)
 	case status.HasLeader:
 		return ""

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/internal/server/ledger"
@@ -27,6 +28,8 @@ const (
 	// A node that serves from a damaged ledger stops for each further attempt, so those become rare.
 	firstMendAfter = 5 * time.Second
 	maxMendPause   = time.Hour
+
+	openTries = 3
 )
 
 // watch replaces the ledger if it proves damaged. It also heeds introductions, since only one goroutine may replace the replica.
@@ -152,6 +155,23 @@ func (n *Node) reopen(r *replica) error {
 		n.replica.Store(next)
 	}
 	return err
+}
+
+// openDespiteReadErrors takes a read that fails at each of several tries for damage, as from a bad sector.
+// A node that is alone does not: nobody could replace that part, and the disk may yet recover.
+func (n *Node) openDespiteReadErrors(open func() (*ledger.Ledger, error)) (*ledger.Ledger, error) {
+	for try := 1; ; try++ {
+		l, err := open()
+		isUnreadable := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+		switch {
+		case !isUnreadable || errors.Is(err, ledger.ErrDamaged) || len(n.others()) == 0:
+			return l, err
+		case try == openTries:
+			return nil, fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
+		}
+		n.config.Logger.Warn("cannot read the ledger; trying again", "error", err)
+		time.Sleep(time.Second)
+	}
 }
 
 // setAsideUnopened makes way for an empty ledger, if the node's own is too damaged to open. A leader

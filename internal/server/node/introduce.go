@@ -13,8 +13,8 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-// If a sole voter's whole folder goes back to before other nodes were added, nothing on its
-// machine tells of them, and it hangs up on them as strangers. They then introduce themselves:
+// If the whole folders of all the voters of some time go back to then, nothing on their machines
+// tells of later nodes, and each hangs up on those as strangers. They then introduce themselves:
 // it sends the number of its policy, and they send the signed amendments after that, one to a frame.
 const introductionService wire.Service = "forkguard1/introduction"
 
@@ -77,11 +77,15 @@ func (n *Node) introduce(ctx context.Context, to format.Node) {
 // hearIntroduction serves a stranger, who is believed only as far as an administrator has signed.
 func (n *Node) hearIntroduction(conn *wire.Conn) {
 	r := n.replica.Load()
+	status := r.log.Load().Status()
+	hasOtherVoter := slices.ContainsFunc(status.Voters, func(id format.NodeID) bool { return id != n.self })
+	if conn.Realm == "" || hasOtherVoter && !status.Surveyed && (!status.Ready || r.markers.catchUp() != nil) {
+		return
+	}
 	policy := r.current.Load().ledger.Tip().State.Policy
-	hasOtherVoter := slices.ContainsFunc(r.log.Load().Status().Voters, func(id format.NodeID) bool { return id != n.self })
 	// An old policy may have administrators who have been revoked since.
-	isBehind := len(policy.Nodes) < len(*n.members.Load())
-	if conn.Realm == "" || hasOtherVoter || isBehind {
+	isBehind := len(policy.Nodes) < len(*n.members.Load()) || policy.Number < r.log.Load().Heard().Policy
+	if isBehind || n.isMember(conn.Peer) {
 		return
 	}
 	known, base := policy.Number, policy.Hash
@@ -123,7 +127,7 @@ func (n *Node) heed(r *replica, news introduction) error {
 	if err := n.membership.update(news.policy, false); err != nil {
 		return err
 	}
-	if err := n.membership.saveVoters([]format.NodeID{n.self, news.from}); err != nil {
+	if err := n.membership.saveIntroduction(n.self, news.from); err != nil {
 		return err
 	}
 	return n.reopen(r)

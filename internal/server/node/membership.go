@@ -54,6 +54,7 @@ type membershipRecord struct {
 	// committed are voters in the log of the cluster committedIn: see raftlog.Config.CommittedVoters.
 	committed   raftlog.CommittedVoters
 	committedIn rebuild.ID
+	mustHear    []format.NodeID // see raftlog.Config.MustHear
 	// retired had been removed before a restore, which makes them active again. They may be gone at the next one.
 	retired []format.NodeID
 }
@@ -78,6 +79,7 @@ func (r *membershipRecord) Code(c *codec.Coder) {
 	if version > 3 {
 		r.committed.Code(c)
 		codec.Uint(c, &r.committedIn)
+		codec.Each(c, &r.mustHear, format.MaxNodes, codec.Uint)
 	}
 	if version > 1 && c.More(len(r.retired) > 0) {
 		codec.Each(c, &r.retired, format.MaxNodes, codec.Uint)
@@ -246,6 +248,7 @@ func (m *membership) adopt(plan rebuild.Plan) error {
 	m.saved.listed = plan.Listed
 	m.saved.voters = plan.Voters
 	m.saved.committed = raftlog.CommittedVoters{}
+	m.saved.mustHear = nil
 	m.saved.join = m.join
 	m.dirty = true
 	return m.flush()
@@ -309,8 +312,23 @@ func (m *membership) saveVotersOf(cluster rebuild.ID, last []format.NodeID, comm
 	m.mu.Lock()
 	m.saved.committed = committed
 	m.saved.committedIn = cluster
+	m.saved.mustHear = nil
 	m.mu.Unlock()
 	return m.saveVoters(last)
+}
+
+// saveIntroduction has self wait for caller as for a voter, until it next passes a fence.
+func (m *membership) saveIntroduction(self, caller format.NodeID) error {
+	m.mu.Lock()
+	m.saved.mustHear = []format.NodeID{caller}
+	m.mu.Unlock()
+	return m.saveVoters([]format.NodeID{self, caller})
+}
+
+func (m *membership) mustHear() []format.NodeID {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.saved.mustHear
 }
 
 // mayHaveRun reports whether the node may have had a part in some history.

@@ -76,6 +76,8 @@ type Node struct {
 	toldPolicy atomic.Bool
 	// foreigner is the last member that called in the name of another file system or cluster.
 	foreigner atomic.Pointer[foreigner]
+	// rivalHeard is when a member last said that it works in a cluster which neither replaces this one nor was replaced by it.
+	rivalHeard atomic.Pointer[time.Time]
 	// foreignersLogged has, for each message about one, when it was last true.
 	foreignersLogged sync.Map
 
@@ -414,6 +416,7 @@ func (n *Node) Stats() Stats {
 	b := r.current.Load()
 	status := r.log.Load().Status()
 	status.Trouble = cmp.Or(n.foreignerTrouble(), status.Trouble, n.damageTrouble())
+	status.Ready = status.Ready && !n.hasWorkingRival()
 	history := r.historyStats(b.ledger)
 	if err := r.stalled.Load(); err != nil {
 		status.Ready = false

@@ -88,6 +88,7 @@ func (n *Node) openReplica() (*replica, error) {
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
 		LastVoters: n.membership.lastVoters(), CommittedVoters: n.membership.committedVoters(n.cluster.ID), MayHaveRun: n.membership.mayHaveRun(),
+		MustHear: n.membership.mustHear(), AwaitsIntroductions: true,
 		SaveVoters: func(last []format.NodeID, committed raftlog.CommittedVoters) error {
 			return n.membership.saveVotersOf(n.cluster.ID, last, committed)
 		},
@@ -113,7 +114,7 @@ func (r *replica) openLedger() error {
 		o.TreeMemory = n.config.TreeCache
 		return ledger.Open(o, &n.genesis)
 	}
-	l, err := open()
+	l, err := n.openDespiteReadErrors(open)
 	if errors.Is(err, ledger.ErrDamaged) {
 		if err = r.setAsideUnopened(err); err == nil {
 			l, err = open()
@@ -204,7 +205,7 @@ func (r *replica) Status() frontend.LogStatus {
 	s := log.Status()
 	status := frontend.LogStatus{Ready: s.Ready, Leader: s.HasLeader && s.Leader == r.node.self, Voter: s.Voter}
 	isStuck := r.stalled.Load() != nil || r.current.Load().ledger.Halted()
-	if isStuck || r.awaitingCheckpoint.Load() && r.node.blocks.Stats().Full {
+	if isStuck || r.node.hasWorkingRival() || r.awaitingCheckpoint.Load() && r.node.blocks.Stats().Full {
 		status.Ready = false // so that its clients go elsewhere
 	}
 	if s.HasLeader {

@@ -18,7 +18,7 @@ import (
 // After a survey there is no such fence, and they compare at the leader's first entry.
 //
 // An election says nothing of the winner's state. A leader that has not been compared since its survey
-// is not ready, and gives out no digest, fence or snapshot, until the voters have confirmed it: see auditLeader.
+// is not ready, and gives out no digest and no fence, until the voters have confirmed it: see auditLeader.
 type audit struct {
 	started  uint64 // the Machine's index at the start of this process
 	position        // of the fence
@@ -27,7 +27,9 @@ type audit struct {
 
 	owed    bool    // the node has ended a survey, and has not been compared since
 	opening opening // the last that the Machine has applied
-	dispute string  // for an operator, if the voters neither confirm this leader nor refute it
+	// borrowed says that the state is from a snapshot. Until it is compared, it confirms nobody, as it may be of an unconfirmed leader.
+	borrowed bool
+	dispute  string // for an operator, if the voters neither confirm this leader nor refute it
 }
 
 // An opening is a leader's first entry, and the digest of a Machine just after it.
@@ -83,10 +85,10 @@ func (l *Log) auditEntry(e *pb.Entry) {
 
 // ownOpening returns the opening for a report. A leader gives only that of its own term, once it is confirmed.
 func (l *Log) ownOpening() *opening {
-	if !l.leading() {
+	if !l.leading() && !l.abstains() {
 		return new(l.audit.opening)
 	}
-	if l.audit.owed || l.machine.applied < l.leader.from {
+	if !l.leading() || l.audit.owed || l.machine.applied < l.leader.from {
 		return nil
 	}
 	own := opening{position: position{l.leader.term, l.leader.from}}
@@ -122,7 +124,12 @@ const (
 	verdicts
 )
 
+func (l *Log) abstains() bool { return l.audit.borrowed && (l.audit.owed || l.rejoin.barrier == 0) }
+
 func (l *Log) verdictOf(id format.NodeID) verdict {
+	if id == l.cfg.Self && l.abstains() {
+		return verdictAbstains
+	}
 	if id == l.cfg.Self {
 		return verdictAgrees
 	}

@@ -31,18 +31,15 @@ func electForeigner(t *testing.T, wipe bool) (c *cluster, foreigner *testNode) {
 	return c, foreigner
 }
 
-// replaceForeigner stops it, and demands that the others go on.
-func replaceForeigner(c *cluster, foreigner *testNode) {
-	foreigner.log.Swap(nil).halt()
-	foreigner.putBack(image{})
-	foreigner.foreign = false
-	for _, n := range c.except(foreigner) {
-		l := n.log.Load()
-		l.mu.Lock()
-		l.restUntil = 0
-		l.mu.Unlock()
+// replaceForeigners gives them the true state, and demands that all go on.
+func replaceForeigners(c *cluster, foreigners ...*testNode) {
+	for _, n := range foreigners {
+		n.log.Swap(nil).halt()
+		n.durable = c.oracle.newest()
+		n.foreign = false
 	}
-	c.start(foreigner)
+	c.kill(c.nodes...) // which fails if another has stopped by itself
+	c.start(c.nodes...)
 	c.nodes[1].save(1, 100)
 	c.settle(c.nodes...)
 }
@@ -57,7 +54,7 @@ func TestAVoterWithAnotherHistoryStopsIfItIsElected(t *testing.T) {
 	if foreigner.status().Ready {
 		t.Fatal("it is ready")
 	}
-	replaceForeigner(c, foreigner)
+	replaceForeigners(c, foreigner)
 }
 
 func TestALeaderWithAnotherHistoryDoesNotWinOverAnEmptyVoter(t *testing.T) {
@@ -65,10 +62,10 @@ func TestALeaderWithAnotherHistoryDoesNotWinOverAnEmptyVoter(t *testing.T) {
 	c, foreigner := electForeigner(t, true)
 	c.eventually("the leader is ready or says why not", func() bool {
 		s := foreigner.status()
-		return s.Ready || strings.Contains(s.Trouble, "another history") && c.nodes[0].status().Voter && c.nodes[1].status().Voter
+		return s.Ready || strings.Contains(s.Trouble, "another history")
 	})
 	if foreigner.status().Ready {
 		t.Fatal("it is ready")
 	}
-	replaceForeigner(c, foreigner)
+	replaceForeigners(c, foreigner, c.nodes[0]) // which has taken its state
 }

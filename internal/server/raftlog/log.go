@@ -8,7 +8,7 @@
 // Invariants:
 //   - A missing or old file never proves that nothing happened. A history is founded only by voters
 //     that all have proof of never having run, and a survey starts from the newest voters that anyone remembers.
-//   - No state is served or copied until it has been compared with a quorum's (audit.go).
+//   - No state is served until it has been compared with a quorum's (audit.go).
 //   - The addresses of the newest policy that any peer knows win, without the log's help (roster.go).
 //
 // A log that cannot go on is never mended in place. A new one is seeded (seed.go).
@@ -86,6 +86,10 @@ type Config struct {
 	CommittedVoters CommittedVoters
 	// MayHaveRun says that LastVoters may have been lost. Such a node founds no history.
 	MayHaveRun bool
+	// MustHear are nodes that have shown this one's folder to be from before they were added.
+	MustHear []format.NodeID
+	// AwaitsIntroductions has a survey give such nodes time to call: see Status.Surveyed.
+	AwaitsIntroductions bool
 	// SaveVoters is called when the voters change, before the change is written to Dir, and again once it is committed.
 	SaveVoters func(last []format.NodeID, committed CommittedVoters) error
 
@@ -114,6 +118,7 @@ type Status struct {
 	Voter     bool
 	Ready     bool // caught up since its start, and in touch with a leader
 	Stopped   bool // for good: only a restart brings it back
+	Surveyed  bool // it is about to vote, as no voter that it knows of has a newer history than it has heard of
 	Term      uint64
 	Commit    uint64
 	Applied   uint64
@@ -303,6 +308,7 @@ func (l *Log) publishStatus() {
 		Voter:     l.rejoin.trusted && l.voters.has(l.cfg.Self),
 		Ready:     l.leader.known && l.caughtUp() && l.rejoin.level && !l.audit.owed && !l.disk.failing && l.ctx.Err() == nil,
 		Stopped:   l.refusal != "",
+		Surveyed:  l.rejoin.surveyed > 0 && !l.rejoin.trusted && !l.leader.known,
 		Term:      l.leader.term,
 		Commit:    l.hard.commit,
 		Applied:   l.machine.applied,
@@ -314,7 +320,7 @@ func (l *Log) publishStatus() {
 	}
 	old := l.status.Load()
 	news := s.Leader != old.Leader || s.HasLeader != old.HasLeader || s.Term != old.Term || s.Ready != old.Ready
-	if news || s.Stopped != old.Stopped || s.Commit != old.Commit || s.Applied != old.Applied || s.Voter != old.Voter || s.Trouble != old.Trouble || !slices.Equal(s.Voters, old.Voters) {
+	if news || s.Stopped != old.Stopped || s.Surveyed != old.Surveyed || s.Commit != old.Commit || s.Applied != old.Applied || s.Voter != old.Voter || s.Trouble != old.Trouble || !slices.Equal(s.Voters, old.Voters) {
 		l.status.Store(new(s))
 	}
 	if news {

@@ -37,6 +37,7 @@ func (l *Log) restore() {
 	l.cfg.Logger.Info("restored a snapshot", "index", durable)
 	l.mu.Lock()
 	m.applied, m.durable, m.broken = durable, durable, false
+	l.audit.borrowed = true
 	l.unlock()
 }
 
@@ -87,7 +88,8 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	l.mu.Lock()
 	l.machine.sending++
 	broken := l.lacksState()
-	unproven := !l.leading() || l.audit.owed
+	isVoter := l.voters.has(p.id) || l.nextVoters().has(p.id) // the first entry may need its acknowledgement
+	unproven := !l.leading() || l.audit.owed && !isVoter
 	l.mu.Unlock()
 	defer func() {
 		l.mu.Lock()

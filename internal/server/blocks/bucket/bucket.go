@@ -106,7 +106,11 @@ func (b *Bucket) read(ctx context.Context, key string) (data []byte, err error) 
 			return err
 		}
 		defer body.Close()
-		data = make([]byte, max(0, min(info.Size, format.MaxBlock)))
+		if info.Size < 0 { // a proxy may send it in chunks, with no length
+			data, err = io.ReadAll(io.LimitReader(body, format.MaxBlock))
+			return err
+		}
+		data = make([]byte, min(info.Size, format.MaxBlock))
 		_, err = io.ReadFull(body, data)
 		return err
 	})
@@ -118,6 +122,15 @@ func (b *Bucket) stat(ctx context.Context, key string) (info minio.ObjectInfo, e
 		info, err = b.client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
 		return err
 	})
+	return info, err
+}
+
+// statBlock is stat for which an object that has been emptied is missing, since no block is empty.
+func (b *Bucket) statBlock(ctx context.Context, key string) (minio.ObjectInfo, error) {
+	info, err := b.stat(ctx, key)
+	if err == nil && info.Size == 0 {
+		err = blockrpc.ErrMissing
+	}
 	return info, err
 }
 
@@ -163,19 +176,19 @@ func (b *Bucket) Put(ctx context.Context, h format.Hash, block []byte, entry uin
 
 // CameFrom reports whether h is there, and was last put for an entry of the log.
 func (b *Bucket) CameFrom(ctx context.Context, h format.Hash, entry uint64) (bool, error) {
-	info, err := b.stat(ctx, b.key("blocks", h.String()))
+	info, err := b.statBlock(ctx, b.key("blocks", h.String()))
 	return err == nil && info.UserMetadata[entryField] == fmt.Sprint(entry), unlessGone(err)
 }
 
 // Claim reports whether the bucket holds h, and if so counts as a use of it.
 func (b *Bucket) Claim(ctx context.Context, h format.Hash) (bool, error) {
 	key := b.key("blocks", h.String())
-	_, err := b.stat(ctx, key) // spares new blocks the mark
+	_, err := b.statBlock(ctx, key) // spares new blocks the mark
 	if err == nil {
 		err = b.mark(ctx, h)
 	}
 	if err == nil {
-		_, err = b.stat(ctx, key)
+		_, err = b.statBlock(ctx, key)
 	}
 	if errors.Is(err, blockrpc.ErrMissing) {
 		return false, nil
@@ -201,7 +214,7 @@ func (b *Bucket) Get(ctx context.Context, h format.Hash) (block []byte, err erro
 // Has reports whether Get would find an object for h. It is no use of the block.
 func (b *Bucket) Has(ctx context.Context, h format.Hash) (bool, error) {
 	err := b.find(ctx, h, func(key string) error {
-		_, err := b.stat(ctx, key)
+		_, err := b.statBlock(ctx, key)
 		return err
 	})
 	return err == nil, unlessGone(err)
@@ -210,7 +223,7 @@ func (b *Bucket) Has(ctx context.Context, h format.Hash) (bool, error) {
 // Size returns that of the object that Get would read.
 func (b *Bucket) Size(ctx context.Context, h format.Hash) (size uint32, err error) {
 	err = b.find(ctx, h, func(key string) error {
-		info, err := b.stat(ctx, key)
+		info, err := b.statBlock(ctx, key)
 		size = uint32(min(info.Size, format.MaxBlock))
 		return err
 	})
@@ -242,19 +255,28 @@ func (b *Bucket) find(ctx context.Context, h format.Hash, try func(key string) e
 
 // Blocks visits the name of every block.
 func (b *Bucket) Blocks(ctx context.Context, visit func(format.Hash)) error {
-	return b.listBlocks(ctx, "", func(h format.Hash) error {
-		visit(h)
+	return b.list(ctx, b.key("blocks", ""), func(o minio.ObjectInfo) error {
+		if h, isBlock := blockOf(o); isBlock && o.Size > 0 {
+			visit(h)
+		}
 		return nil
 	})
+}
+
+func blockOf(o minio.ObjectInfo) (_ format.Hash, isBlock bool) {
+	h, err := hex.DecodeString(path.Base(o.Key))
+	if err != nil || len(h) != len(format.Hash{}) {
+		return format.Hash{}, false
+	}
+	return format.Hash(h), true
 }
 
 // listBlocks visits the blocks whose names start with part.
 func (b *Bucket) listBlocks(ctx context.Context, part string, visit func(format.Hash) error) error {
 	return b.list(ctx, b.key("blocks", part), func(o minio.ObjectInfo) error {
-		h, err := hex.DecodeString(path.Base(o.Key))
-		if err != nil || len(h) != len(format.Hash{}) {
-			return nil
+		if h, isBlock := blockOf(o); isBlock {
+			return visit(h)
 		}
-		return visit(format.Hash(h))
+		return nil
 	})
 }

@@ -250,3 +250,56 @@ func TestTemporaryKeysComeWithTheirToken(t *testing.T) {
 	must(t, b.Put(t.Context(), h, block, 0))
 	must(t, sweepAll(b, nil).Run(t.Context(), h[0]))
 }
+
+func TestABlockThatComesInChunksIsRead(t *testing.T) {
+	h, block := someBlock(100_000)
+	_, b := behind(t, func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.(http.Flusher).Flush()
+		w.Write(block)
+		return true
+	})
+	_, err := b.Get(t.Context(), h)
+	must(t, err)
+}
+
+func TestAnEmptiedObjectIsNoBlock(t *testing.T) {
+	_, b := behind(t, func(http.ResponseWriter, *http.Request) bool { return false })
+	h, _ := someBlock(10)
+	must(t, b.Put(t.Context(), h, nil, 0))
+	for name, ask := range map[string]func(context.Context, format.Hash) (bool, error){"Has": b.Has, "Claim": b.Claim} {
+		if held, err := ask(t.Context(), h); held || err != nil {
+			t.Errorf("%s gives %v, %v", name, held, err)
+		}
+	}
+	must(t, b.Blocks(t.Context(), func(format.Hash) { t.Error("it is listed") }))
+}
+
+func TestErasingLeavesNoOldVersion(t *testing.T) {
+	h, _ := someBlock(10)
+	var erased, isDenied atomic.Bool
+	_, b := behind(t, func(w http.ResponseWriter, r *http.Request) bool {
+		switch query := r.URL.Query(); {
+		case query.Has("versioning"):
+			io.WriteString(w, "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>")
+		case query.Has("versions"):
+			fmt.Fprintf(w, "<ListVersionsResult><Version><Key>%s</Key><VersionId>old</VersionId></Version></ListVersionsResult>", query.Get("prefix"))
+		case query.Has("versionId") && isDenied.Load():
+			refuse(w, http.StatusForbidden, "AccessDenied")
+		case query.Get("versionId") == "old" && strings.HasSuffix(r.URL.Path, "blocks/"+h.String()):
+			erased.Store(r.Method == http.MethodDelete)
+			return false
+		default:
+			return false
+		}
+		return true
+	})
+	must(t, b.Erase(t.Context(), h))
+	if !erased.Load() {
+		t.Error("the old version is still there")
+	}
+	isDenied.Store(true)
+	if b.Erase(t.Context(), h) == nil {
+		t.Error("a version that may not be deleted counts as erased")
+	}
+}
