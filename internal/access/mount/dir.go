@@ -5,6 +5,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -43,6 +44,9 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 		l := f.listings[in.Fh]
 		f.mu.Unlock()
 		if in.Offset == 0 || l.entries == nil {
+			if err := f.gatherTwins(ctx, dir); err != nil {
+				return err
+			}
 			err := f.enter(ctx, 1, func() (err error) {
 				l.entries, err = f.list(ctx, dir)
 				return err
@@ -104,14 +108,50 @@ func (f *fileSystem) nodesOfDir(dir *node) []*node {
 	return append(slices.DeleteFunc(f.nodesOf(&dir.info), isElsewhere), dir)
 }
 
+// gatherTwins comes before dir's names are looked at. If another machine has moved it, new files may be open under another
+// of its nodes, which has an older path. An ID alone proves nothing, so both are followed. The caller is outside the gate.
+func (f *fileSystem) gatherTwins(ctx context.Context, dir *node) error {
+	follow := func(n *node, relocate func(context.Context, *node, string) error) error {
+		return f.enter(ctx, 1, func() error { return relocate(ctx, n, f.pathOf(n)) })
+	}
+	for _, twin := range f.strayTwins(dir) {
+		err := follow(twin, f.relocate)
+		if err == nil && f.pathOf(twin) != f.pathOf(dir) {
+			err = follow(dir, f.relocateByPath)
+		}
+		if err != nil && !isMissing(err) && !errors.Is(err, client.ErrUntraced) { // Those files' own saves fail likewise.
+			return err
+		}
+	}
+	return nil
+}
+
+// strayTwins returns the other nodes of dir that have new files, and another path.
+func (f *fileSystem) strayTwins(dir *node) []*node {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.byID[dir.info.ID]) < 2 {
+		return nil
+	}
+	return slices.DeleteFunc(f.nodesOf(&dir.info), func(twin *node) bool {
+		return twin.path() == dir.path() || len(twin.newFiles()) == 0
+	})
+}
+
+// newFiles returns those of n's children that have no entry yet. The caller holds mu.
+func (n *node) newFiles() (files []*node) {
+	for _, child := range n.children {
+		if child.isNew {
+			files = append(files, child)
+		}
+	}
+	return files
+}
+
 // newFilesIn returns the files in dir that have no entry yet. The caller holds mu.
 func (f *fileSystem) newFilesIn(dir *node) (files []*node) {
 	for _, twin := range f.nodesOfDir(dir) {
-		for _, n := range twin.children {
-			if n.isNew {
-				files = append(files, n)
-			}
-		}
+		files = append(files, twin.newFiles()...)
 	}
 	return files
 }

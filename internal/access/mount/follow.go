@@ -206,7 +206,7 @@ func (f *fileSystem) learnID(ctx context.Context, n *node) error {
 func (f *fileSystem) relocateByPath(ctx context.Context, n *node, left string) error {
 	f.mu.Lock()
 	hasEntry := !n.gone && n.info.ID != 0
-	misled := n.fromView && hasEntry && !n.isOpen() // see needsConfirming
+	misled := n.fromView && hasEntry && !n.isOpen()
 	f.mu.Unlock()
 	if misled {
 		f.snapshot.distrust()
@@ -237,7 +237,6 @@ func (f *fileSystem) relocate(ctx context.Context, n *node, left string) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if errors.Is(err, client.ErrNotExist) {
-		f.noteDisplaced(n)
 		f.buryAll(n)
 	}
 	if err != nil || n.path() != left {
@@ -247,7 +246,6 @@ func (f *fileSystem) relocate(ctx context.Context, n *node, left string) error {
 	if at != left {
 		n.dropName(n.parent, n.name)
 		n.movedTo = at
-		f.noteDisplaced(n)
 	}
 	return nil
 }

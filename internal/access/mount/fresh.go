@@ -81,6 +81,7 @@ func (f *fileSystem) readAnew(ctx context.Context, tree func() source, n *node, 
 			info, err := f.read(ctx, tree, n, pin != nil)
 			if err == nil {
 				found = &info
+				f.expireIfNewer(n, found)
 			}
 			return err
 		})
@@ -166,15 +167,13 @@ func (f *fileSystem) pinNewest(ctx context.Context, n *node, flags uint32) (newe
 	onlyAppends := wanted(flags) == fuse.W_OK && flags&syscall.O_APPEND != 0
 	needsContents := !onlyAppends && flags&syscall.O_TRUNC == 0
 	f.mu.Lock()
-	shown := n.info
 	hasAppends := n.appended && !n.refused
 	f.mu.Unlock()
 	if hasAppends && needsContents {
 		_ = f.flush(ctx, n) // Others' appends show only after this. A failure is for the writer to hear of.
 	}
 	tree := f.source
-	confirms := f.confirmsOpening(&shown, flags)
-	if confirms {
+	if f.snapshot != nil && wanted(flags)&fuse.W_OK != 0 {
 		tree = f.planned
 	}
 	var pinned client.Info
@@ -184,9 +183,6 @@ func (f *fileSystem) pinNewest(ctx context.Context, n *node, flags uint32) (newe
 	})
 	if err != nil {
 		return newest, err
-	}
-	if confirms && found != nil {
-		f.expireIfChanged(&shown, found)
 	}
 	if found != nil && needsContents && found.Tree != pinned.Tree {
 		err = f.overtakeDescriptors(ctx, n, pinned, found)

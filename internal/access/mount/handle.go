@@ -21,10 +21,6 @@ type handle struct {
 	hasWritten bool
 	// created is set if the file was new, and nobody else had it open.
 	created bool
-	// unconfirmed is set if it was opened from a stale view, and nothing has checked that since.
-	unconfirmed bool
-	// displaced is set if its file was found to have left its path while it was unconfirmed.
-	displaced bool
 	// flushed is when a descriptor of it was last closed.
 	flushed time.Time
 	// appends is set if it was opened for writing with O_APPEND.

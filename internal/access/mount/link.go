@@ -53,6 +53,15 @@ func (n *node) dropName(dir *node, name string) {
 	}
 }
 
+// takeName is dropName for a name that this mount has removed or renamed. The caller holds mu.
+func (f *fileSystem) takeName(n *node, name alias) {
+	n.dropName(name.dir, name.name)
+	for _, member := range append(f.siblings(n), n) {
+		member.forgetAskersOf(name)
+	}
+	name.dir.renamed = f.next()
+}
+
 // dropAliases keeps lookups of n's further names from finding it. The caller holds mu.
 func (n *node) dropAliases() {
 	for _, a := range n.aliases {
@@ -68,7 +77,7 @@ func (n *node) dropAliases() {
 // machine may have given it one, or this one to another file. The caller holds n's lock, and is inside the gate.
 func (f *fileSystem) unlinked(ctx context.Context, n *node, name alias, names int, proved bool) {
 	f.mu.Lock()
-	n.dropName(name.dir, name.name)
+	f.takeName(n, name)
 	f.kernelNames.set(name, nil)
 	n.changed = f.next()
 	needsProof := !proved && slices.ContainsFunc(append(f.siblings(n), n), (*node).isOpen)

@@ -235,9 +235,6 @@ func (f *fileSystem) setLock(ctx context.Context, n *node, in *fuse.LkIn, waitin
 		}
 		return err
 	}
-	if err := f.confirmOpening(ctx, n, in.Fh); err != nil {
-		return err
-	}
 	if err := f.identify(ctx, n); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -77,6 +78,9 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 // lookup returns the node for a name, with a new reference of the kernel's, or nil.
 func (f *fileSystem) lookup(ctx context.Context, thread kernel.Thread, dir *node, name string) (n *node, err error) {
 	for awaitsClose := true; ; {
+		if err := f.gatherTwins(ctx, dir); err != nil {
+			return nil, err
+		}
 		if n, err := f.lookupNew(ctx, dir, name); n != nil || err != nil {
 			return n, err
 		}
@@ -104,6 +108,8 @@ type finding struct {
 	began    uint64       // the last serial before the read
 	fromView bool
 	thread   kernel.Thread // who asks
+	asked    time.Time     // and when
+	links    []alias       // the other names that it has for the same file: see asker.go
 	isRetry  bool          // it may be for the second try of an open
 	// hasCovers is set for a directory that the kernel has under another name, with something mounted in it.
 	hasCovers bool
@@ -113,15 +119,19 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 	known := f.child(dir, name)
 	confirmed := f.leaseConfirms(known) && (dir.isRoot() || f.leaseConfirms(dir))
 	f.mu.Lock()
-	found := finding{alias: alias{dir, name}, thread: thread, began: f.serial}
+	found := finding{alias: alias{dir, name}, thread: thread, asked: time.Now(), began: f.serial}
 	if confirmed && dir.children[name] == known {
 		defer f.mu.Unlock()
 		known.fromView = false
+		known.noteAsker(thread, found.alias)
 		known.lookups++
 		return known, nil
 	}
 	f.mu.Unlock()
 	if err := f.readName(ctx, &found); err != nil {
+		return nil, err
+	}
+	if err := f.confirmLinks(ctx, &found); err != nil {
 		return nil, err
 	}
 	moved, err := f.findRenamedDir(ctx, &found)
@@ -145,6 +155,9 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 		}
 		return nil, nil
 	}
+	if found.info.ID == 0 && !same && dir.renamed > found.began {
+		return nil, errOvertaken // Nothing could follow an entry that has left this name with no ID.
+	}
 	if same {
 		f.noteSeen(named, found.path, found.info)
 	}
@@ -159,6 +172,9 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 		n = moved
 	case found.hasCovers:
 		err = syscall.ESTALE // A second node would lack them.
+	}
+	if n != nil {
+		n, err = f.keepApart(n, &found)
 	}
 	if err != nil {
 		return nil, err
@@ -177,10 +193,10 @@ func (f *fileSystem) readName(ctx context.Context, found *finding) (err error) {
 	fetch := f.unopened.Load() < 8
 	found.fromView = f.At == nil && f.snapshot.usable()
 	found.info, found.path, err = f.readIn(ctx, f.source, found.dir, found.name, fetch)
-	if err == nil && found.fromView && f.needsConfirming(found.info) {
+	if err == nil && found.fromView && needsConfirming(found.info) {
 		shown := found.info
-		found.fromView = false
-		found.info, found.path, err = f.readIn(ctx, f.planned, found.dir, found.name, false)
+		found.info, found.path, err = f.readIn(ctx, f.planned, found.dir, found.name, fetch)
+		found.fromView = shown != nil // A file that leaves this name before it is opened is not followed either.
 		f.expireIfChanged(shown, found.info)
 	}
 	if found.info != nil && found.info.Mode.IsRegular() {
@@ -203,6 +219,7 @@ func (f *fileSystem) giveName(n *node, found *finding) *node {
 	}
 	n.addName(found.dir, found.name)
 	n.fromView = found.fromView
+	n.noteAsker(found.thread, found.alias)
 	f.noteSeen(n, found.path, found.info)
 	n.lookups++
 	return n
@@ -261,7 +278,7 @@ func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) (*node,
 	f.mu.Lock()
 	nodes := f.nodesOf(found.info)
 	isNamed := slices.Contains(nodes, found.dir.children[found.name])
-	inSameParent := slices.IndexFunc(nodes, func(n *node) bool { return n.parent == found.dir })
+	inSameParent := slices.IndexFunc(nodes, func(n *node) bool { return n.parent == found.dir && !n.fromView })
 	f.mu.Unlock()
 	if isNamed || len(nodes) == 0 {
 		return nil, nil

@@ -202,7 +202,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		if n == nil {
 			return syscall.ESTALE
 		}
-		if err := f.permitRemove(ctx, caller(h.Caller), dir, n); err != nil {
+		if err := cmp.Or(f.permitRemove(ctx, caller(h.Caller), dir, n), f.gatherTwins(ctx, n)); err != nil {
 			return err
 		}
 		return n.with(ctx, func() error {
@@ -221,7 +221,7 @@ func (f *fileSystem) removeName(ctx context.Context, n *node, name alias, change
 	t := newTicket(actionRemove, at, change(at))
 	settled := n.isNew || f.deferChange(ctx, t, f.planIn(ctx, t, f.planRemove(ctx, n, at), name.dir))
 	if !settled {
-		_, err := f.conclude(ctx, update{on: []*node{name.dir}, changes: func(paths []string) []client.Change {
+		_, err := f.conclude(ctx, update{on: append([]*node{name.dir}, f.viewedDirs(n)...), changes: func(paths []string) []client.Change {
 			return []client.Change{change(path.Join(paths[0], name.name))}
 		}})
 		if errors.Is(err, client.ErrTooLarge) {
@@ -261,7 +261,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		if r.node == nil || r.to == nil {
 			return syscall.ESTALE
 		}
-		if r.node == r.replaced {
+		if r.node == r.replaced && from == to {
 			return nil // the file changed between the kernel's two lookups of one name
 		}
 		if r.replaced != nil && isSameEntry(new(f.infoOf(r.node)), new(f.infoOf(r.replaced))) {
@@ -294,7 +294,7 @@ type renaming struct {
 func (f *fileSystem) permitRename(ctx context.Context, who caller, r *renaming) error {
 	err := cmp.Or(f.permitRemove(ctx, who, r.from, r.node), f.allow(ctx, who, r.to, fuse.W_OK|fuse.X_OK))
 	if err == nil && r.replaced != nil {
-		err = f.permitRemove(ctx, who, r.to, r.replaced)
+		err = cmp.Or(f.permitRemove(ctx, who, r.to, r.replaced), f.gatherTwins(ctx, r.replaced))
 	}
 	if err == nil && r.from != r.to && f.infoOf(r.node).IsDir() {
 		err = f.allow(ctx, who, r.node, fuse.W_OK) // for its ".."
@@ -326,7 +326,7 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		n.dropName(r.from, r.oldName)
+		f.takeName(n, alias{r.from, r.oldName})
 		n.addName(r.to, r.name)
 		f.kernelNames.set(alias{r.to, r.name}, f.kernelNames[alias{r.from, r.oldName}])
 		f.kernelNames.set(alias{r.from, r.oldName}, nil)
@@ -356,7 +356,8 @@ func (f *fileSystem) move(ctx context.Context, r *renaming, now time.Time) (epoc
 	if f.deferFor(ctx, r.node, t, f.planIn(ctx, t, f.planRename(ctx, r, from, to, now), r.from, r.to)) {
 		return 0, nil
 	}
-	saved, err := f.conclude(ctx, update{on: []*node{r.from, r.to}, changes: changes})
+	on := append([]*node{r.from, r.to}, f.viewedDirs(r.node, r.replaced)...)
+	saved, err := f.conclude(ctx, update{on: on, changes: changes})
 	return saved.epoch, err
 }
 

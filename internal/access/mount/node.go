@@ -37,6 +37,7 @@ type node struct {
 	place
 	family        *family     // nil for a directory
 	number        uint64      // the inode number that it has shown since it was saved, or 0
+	chosen        uint64      // its key in byChosen, or 0
 	rightsChanged bool        // another machine has changed its owner or mode: see noteRights
 	info          client.Info // its ID is 0 if that is not known
 	lookups       uint64      // the kernel's references
@@ -97,6 +98,8 @@ type place struct {
 	movedTo  string           // where another machine has put it, until a lookup finds it there
 	seen     client.Sighting  // from where it is followed
 	fromView bool             // its last lookup was answered by a stale view
+	askers   []asker          // see asker.go
+	renamed  uint64           // of a directory: the serial at which this mount last took away one of its names
 	knownAs  []alias          // its keys in kernelNames
 	stranded bool             // the kernel keeps it under a name that it has lost: see cover.go
 	withheld bool             // no further lookup gets it until it has been opened: see retry.go

@@ -72,6 +72,9 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	f.mu.Lock()
 	n := f.nodes[h.NodeId]
 	isStale := n == nil || f.refusesAsStranded(n, h.Opcode)
+	if n != nil {
+		f.noteUse(n, kernel.Thread(h.Pid))
+	}
 	f.calls[c] = struct{}{}
 	if !f.watching {
 		f.watching = true

@@ -28,15 +28,20 @@ type family struct {
 	saving mutex
 }
 
-// enrol lets lookups find n by its ID, once it has one. The caller holds mu.
+// enrol lets lookups find n by its ID, once it has one. A deferred creation has none, so under
+// Writeback they also find it by the inode number that was chosen for it. The caller holds mu.
 func (f *fileSystem) enrol(n *node) {
 	id := n.info.ID
-	if id != 0 && f.nodes[n.id] == n && !slices.Contains(f.byID[id], n) {
+	if f.nodes[n.id] == n && !slices.Contains(f.byID[id], n) {
 		if siblings := f.siblings(n); len(siblings) > 0 {
 			n.family = siblings[0].family
 			n.number = siblings[0].number
 		}
-		f.byID[id] = append(f.byID[id], n)
+		if n.chosen == 0 && f.Writeback {
+			n.chosen = numberIn(&n.info, inodeXattr)
+			f.byChosen.add(n.chosen, n)
+		}
+		f.byID.add(id, n)
 	}
 	if n.family == nil && !n.info.IsDir() {
 		n.family = &family{saving: newMutex()}
@@ -45,17 +50,36 @@ func (f *fileSystem) enrol(n *node) {
 
 // dismiss undoes enrol. The caller holds mu.
 func (f *fileSystem) dismiss(n *node) {
-	id := n.info.ID
-	f.byID[id] = deleteItem(f.byID[id], n)
-	if len(f.byID[id]) == 0 {
-		delete(f.byID, id)
+	f.byID.remove(n.info.ID, n)
+	f.byChosen.remove(n.chosen, n)
+}
+
+// A nodeIndex has nodes by a number, of which 0 is none.
+type nodeIndex map[uint64][]*node
+
+func (x nodeIndex) add(number uint64, n *node) {
+	if number != 0 {
+		x[number] = append(x[number], n)
+	}
+}
+
+func (x nodeIndex) remove(number uint64, n *node) {
+	x[number] = deleteItem(x[number], n)
+	if len(x[number]) == 0 {
+		delete(x, number)
 	}
 }
 
 // nodesOf returns the nodes of the entry that info describes. Colluding users can give any ID to an
 // entry of their own, so one counts only within a zone and a protected directory. The caller holds mu.
 func (f *fileSystem) nodesOf(info *client.Info) (nodes []*node) {
-	for _, n := range f.byID[info.ID] {
+	candidates := slices.Clip(f.byID[info.ID])
+	for _, n := range f.byChosen[numberIn(info, inodeXattr)] {
+		if !n.isNew && (info.ID == 0 || n.info.ID == 0) {
+			candidates = append(candidates, n)
+		}
+	}
+	for _, n := range candidates {
 		sameEnclosure := n.info.Zone == info.Zone && n.info.Chain == info.Chain
 		if sameEnclosure && n.info.IsDir() == info.IsDir() && !n.gone {
 			nodes = append(nodes, n)

@@ -122,6 +122,16 @@ func (s *snapshot) usable() bool {
 	return s.at != nil || s.until != 0
 }
 
+// isBefore reports whether there is a view, and it is older than an epoch.
+func (s *snapshot) isBefore(epoch uint64) bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.view != nil && s.view.Epoch() < epoch
+}
+
 // expire makes every later read at least as fresh as this call.
 func (s *snapshot) expire() {
 	if s == nil {

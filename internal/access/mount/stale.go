@@ -2,36 +2,28 @@
 
 package mount
 
-import (
-	"context"
-	"io/fs"
-	"slices"
-	"syscall"
+import "forkguard.dev/forkguard/client"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
+// A stale view may show old data, but never chooses what is changed or locked. Three rules keep that:
+//
+//   - A view answers a lookup only with a directory. A lookup does not say what it is for, so any other is read afresh.
+//   - A directory that a view has given does not follow another machine's rename, and is removed or
+//     renamed only on condition that it still has its name. Otherwise the kernel walks again, with no view.
+//   - A fresh read that shows something new ends the view, so that no later read is older.
 
-	"forkguard.dev/forkguard/client"
-)
+// needsConfirming reports whether a view's answer to a lookup, which is nil for a miss, must be read afresh.
+func needsConfirming(shown *client.Info) bool { return shown == nil || !shown.IsDir() }
 
-// This file keeps programs from writing or locking what only a stale view still shows.
-
-// needsConfirming reports whether a stale view's answer to a lookup, which is nil for a miss, could mislead a change.
-// No request follows a miss, though the call may be an open for writing. The kernel follows a symlink by itself. Changes
-// to an open file follow it when it is moved, as the kernel does not say whether they came by path. And it skips a rename
-// between two names that it takes for links to one file.
-func (f *fileSystem) needsConfirming(shown *client.Info) bool {
-	if shown == nil || shown.Mode&fs.ModeSymlink != 0 || shown.IsLinked() {
-		return true
-	}
+// viewedDirs returns the directories among some nodes that a view has given for their names. A node may be nil.
+func (f *fileSystem) viewedDirs(nodes ...*node) (dirs []*node) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return slices.ContainsFunc(f.nodesOf(shown), (*node).isOpen)
-}
-
-// confirmsOpening reports whether an open must not go by a stale view. An empty file may be a
-// lock file, and the kernel does not say whether the open was to create it.
-func (f *fileSystem) confirmsOpening(shown *client.Info, flags uint32) bool {
-	return f.snapshot != nil && (wanted(flags)&fuse.W_OK != 0 || shown.Size == 0)
+	for _, n := range nodes {
+		if n != nil && n.fromView && n.info.IsDir() {
+			dirs = append(dirs, n)
+		}
+	}
+	return dirs
 }
 
 // expireIfChanged ends the view if a fresh read has found something else than it has shown, so
@@ -45,29 +37,9 @@ func (f *fileSystem) expireIfChanged(shown, found *client.Info) {
 	}
 }
 
-// noteDisplaced records that n was found to have left its path. The caller holds mu.
-func (f *fileSystem) noteDisplaced(n *node) {
-	for id, h := range f.handles {
-		if h.node == n && h.unconfirmed {
-			h.displaced = true
-			f.handles[id] = h
-		}
+// expireIfNewer comes before n learns from a read that may be fresher than the view. The caller is inside the gate.
+func (f *fileSystem) expireIfNewer(n *node, found *client.Info) {
+	if f.snapshot.isBefore(found.Epoch) {
+		f.expireIfChanged(new(f.infoOf(n)), found)
 	}
-}
-
-// confirmOpening comes before a lock. It fails if the handle was opened from a stale view,
-// and another machine has taken the file from its name. That may have been before the open,
-// and others would then lock another file for the same purpose.
-func (f *fileSystem) confirmOpening(ctx context.Context, n *node, id uint64) error {
-	if !f.handle(id).unconfirmed {
-		return nil
-	}
-	if _, err := f.readAnew(ctx, f.planned, n, nil); err != nil {
-		return err
-	}
-	if f.handle(id).displaced {
-		return syscall.ESTALE
-	}
-	f.editHandle(id, func(h *handle) { h.unconfirmed = false })
-	return nil
 }

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -271,8 +272,11 @@ func (f *fileSystem) noteSaved(batch []*ticket) {
 	defer f.mu.Unlock()
 	for _, t := range batch {
 		if t.made != nil && t.made.info.ID == 0 {
-			t.made.info.ID = t.id
-			f.enrol(t.made)
+			for _, n := range appendNew(f.nodesOf(&t.made.info), t.made) {
+				n.info.ID = cmp.Or(n.info.ID, t.id)
+				n.seen.Path = cmp.Or(n.seen.Path, t.paths[0])
+				f.enrol(n)
+			}
 		}
 	}
 }

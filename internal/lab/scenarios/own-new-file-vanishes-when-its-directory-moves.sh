@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A4, A123, A125. A program on Alice's mount has created a file and still has it open. Bob moves its directory to another parent.
-# At the new path Alice's own mount lists no such file, and O_EXCL there succeeds. The first program's close then erases what the second has saved.
-# Cause: the directory gets a second node, and nodesOfDir in internal/access/mount/dir.go leaves out the first while that has its old path.
-# CONTROL=1: Bob renames the directory within its parent.
-# Open bug: expected to fail.
+# A program on Alice's mount has created a file and still has it open. Bob moves its directory to another parent. At the new path
+# her mount must list the file, and refuse O_EXCL for its name. CONTROL=1: Bob renames the directory within its parent.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# A147. Alice renames f to f.old and saves a new f. Only then does Bob open f for reading on a --stale mount, and call fchmod.
-# That succeeds, and changes f.old. futimens and fsetxattr take the same way.
-# Cause: only locks look at a handle's "unconfirmed" (internal/access/mount/stale.go); relocateByPath follows any open file. CONTROL=1: chmod by path.
-# Open bug: expected to fail.
+# Alice renames f to f.old and saves a new f. Only then does Bob open f for reading on a --stale mount, and call fchmod.
+# That must not change f.old. CONTROL=1: chmod by path.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob --stale 10s
 py <<'PY'

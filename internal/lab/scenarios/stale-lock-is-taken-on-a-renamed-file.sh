@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# A147. Alice renames f to f.old, saves a new f and locks it. Only then does Bob open f for reading on a --stale mount. Something there looks at
-# f.old. Bob's flock now succeeds, on the old file, where docs/mount.md promises ESTALE: two machines hold "the lock on f".
-# Cause: giveName in internal/access/mount/lookup.go moves the node to its new name without noteDisplaced (stale.go). CONTROL=1: nothing looks at f.old.
-# Open bug: expected to fail.
+# Alice renames f to f.old, saves a new f and locks it. Only then does Bob open f for reading on a --stale mount.
+# Something there looks at f.old. Bob must not get the lock. CONTROL=1: nothing looks at f.old.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob --stale 10s
 py <<'PY'

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A125, A139 and mount.md (under --stale a first lock fails with ESTALE "if another machine has taken it from its name").
-# On one --stale mount, with no other machine, flock fails with ESTALE on a file that a program of the same mount has just
-# replaced. So the usual "open, lock, check the inode, try again" fails. Cause: unlinked in internal/access/mount/link.go calls
-# relocate, whose noteDisplaced (stale.go) takes the mount's own removal for another machine's. CONTROL=1: no --stale.
-# Open bug: expected to fail.
+# On a lone --stale mount, flock must succeed on a file that a program of the same mount has just replaced,
+# as "open, lock, check the inode, try again" needs. CONTROL=1: no --stale.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 if [ "$CONTROL" = 1 ]; then mount_as alice; else mount_as alice --stale 10s; fi

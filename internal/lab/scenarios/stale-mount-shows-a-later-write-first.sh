@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# A5, A128, A146. Alice saves data and then a flag. On Bob's --stale mount a program removes an attribute that the flag does not have.
-# Bob then reads the new flag, and after it the old data.
-# Cause: newestXattrs in internal/access/mount/xattr.go has the node learn from a fresh read, and does not end the view. CONTROL=1: no removexattr.
-# Open bug: expected to fail.
+# Alice saves data and then a flag. On Bob's --stale mount a program removes an attribute that the flag does not have.
+# Bob must not then read the new flag, and after it the old data. CONTROL=1: no removexattr.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob --stale 10s
 py <<'PY'

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A147. Alice renames f to f.old and saves a new f. After that, on Bob's --stale mount, one program rewrites f while another opens it to read.
-# The rewrite lands in f.old, whose contents are lost, and f lacks it. No call fails, and there is no fault.
-# Cause: both lookups come from the view, as the old file is not open yet. The reader's open then makes it so, and relocateByPath in
-# internal/access/mount/follow.go follows an open file instead of giving ESTALE. CONTROL=1: no reader.
-# Open bug: expected to fail.
+# Alice renames f to f.old and saves a new f. After that, on Bob's --stale mount, one program rewrites f while another
+# opens it to read. The rewrite must not land in f.old. CONTROL=1: no reader.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob --stale 10s
 py <<'PY'

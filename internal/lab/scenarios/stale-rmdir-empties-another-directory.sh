@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# A129, A147. Bob has d open on a --stale mount. Alice renames it to e, and makes a new d, which Bob removes. His descriptor now shows
-# the renamed directory as removed and empty, with no error, though it has a file.
-# Cause: unlinked in internal/access/mount/link.go buries the node that the view gave for the name. CONTROL=1: no rmdir.
-# Open bug: expected to fail.
+# Bob has d open on a --stale mount. Alice renames it to e, and makes a new d, which Bob removes.
+# His descriptor must not show the renamed directory as removed and empty. CONTROL=1: no rmdir.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob --stale 10s
 py <<'PY'

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# A19, A123. Two machines claim a job at once by renaming "job" to "job.taken". Both calls succeed, where one must fail with ENOENT.
-# Default mounts, no fault. Cause: the other's rename falls between the kernel's two lookups. nodeForFile in internal/access/mount/lookup.go
-# then gives both names one node, and the kernel skips the rename as one between two links. CONTROL=1: each machine has its own new name.
-# Open bug: expected to fail.
+# Two machines claim a job at once by renaming "job" to "job.taken". Exactly one call must succeed.
+# CONTROL=1: each machine has its own new name.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

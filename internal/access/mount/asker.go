@@ -1,0 +1,120 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
+)
+
+// For a rename, a thread looks up the old name and then the new one. If both give one node, the kernel takes them for
+// links, sends no request, and reports success. Another machine's rename between the two would so have a second winner.
+// Therefore a thread is not given a node under a second name until it has used it, unless both names are still links to it.
+
+const (
+	// hiddenAskTime is how long a lookup counts if its thread has no number, so that nothing says when it has been used.
+	hiddenAskTime = 5 * time.Second
+	// manyAskers is the number at which a node's askers are searched for threads that have ended.
+	manyAskers = 64
+)
+
+// An asker is a thread that was given a node under a name, and has made no request of that entry since.
+type asker struct {
+	thread  kernel.Thread
+	name    alias
+	at      time.Time // is set only for a thread with no number
+	refused bool      // it has been refused the node under another name once
+}
+
+// noteAsker records that a lookup is answered with n. The caller holds mu.
+func (n *node) noteAsker(thread kernel.Thread, name alias) {
+	crowded := len(n.askers) >= manyAskers
+	n.askers = slices.DeleteFunc(n.askers, func(a asker) bool {
+		if a.thread == 0 {
+			return thread == 0 && (a.name == name || time.Since(a.at) > hiddenAskTime)
+		}
+		return a.thread == thread || crowded && a.thread.HasEnded()
+	})
+	a := asker{thread: thread, name: name}
+	if thread == 0 {
+		a.at = time.Now()
+	}
+	n.askers = append(n.askers, a)
+}
+
+// noteUse records that a thread has made a request of n's entry, and so is not between a rename's lookups. The caller holds mu.
+func (f *fileSystem) noteUse(n *node, thread kernel.Thread) {
+	if thread == 0 {
+		return
+	}
+	n.forgetAsker(thread)
+	for _, other := range f.byID[n.info.ID] {
+		other.forgetAsker(thread)
+	}
+}
+
+func (n *node) forgetAsker(thread kernel.Thread) {
+	n.askers = slices.DeleteFunc(n.askers, func(a asker) bool { return a.thread == thread })
+}
+
+// forgetAskersOf comes when this mount takes a name from n. The kernel has locked its directory for that. The caller holds mu.
+func (n *node) forgetAskersOf(name alias) {
+	n.askers = slices.DeleteFunc(n.askers, func(a asker) bool { return a.name == name })
+}
+
+// renamer returns the asker for whom a lookup may be the second of a rename of n, or nil. The caller holds mu.
+func (n *node) renamer(found *finding) *asker {
+	for i, a := range n.askers {
+		isRecent := a.thread != 0 || found.asked.Sub(a.at) < hiddenAskTime
+		if a.thread == found.thread && a.name != found.alias && isRecent && !slices.Contains(found.links, a.name) {
+			return &n.askers[i]
+		}
+	}
+	return nil
+}
+
+// confirmLinks finds which of the names that a lookup's thread has for a linked file still lead to it. The caller is inside the gate.
+func (f *fileSystem) confirmLinks(ctx context.Context, found *finding) error {
+	if found.info == nil || !found.info.IsLinked() {
+		return nil
+	}
+	var names []alias
+	f.mu.Lock()
+	for _, n := range f.nodesOf(found.info) {
+		for _, a := range n.askers {
+			if a.thread == found.thread && a.name != found.alias {
+				names = appendNew(names, a.name)
+			}
+		}
+	}
+	f.mu.Unlock()
+	for _, name := range names {
+		there, _, err := f.readIn(ctx, f.planned, name.dir, name.name, false)
+		if err == nil && there != nil && isSameEntry(there, found.info) {
+			found.links = append(found.links, name)
+		}
+	}
+	return ctx.Err()
+}
+
+// keepApart returns the node for a lookup that has found n, or nil for a new one. With that, a rename reaches the mount,
+// which has the kernel look again. A node with unsaved writes or covers can have no stand-in, so the lookup itself asks
+// for that. The caller holds mu.
+func (f *fileSystem) keepApart(n *node, found *finding) (*node, error) {
+	a := n.renamer(found)
+	switch {
+	case a == nil:
+		return n, nil
+	case n.draft == nil && !found.hasCovers:
+		return nil, nil
+	case f.kernelNames[found.alias] != nil && !a.refused:
+		a.refused = true // On an error for a name that it has, the kernel only repeats the lookup.
+	default:
+		n.forgetAsker(found.thread)
+	}
+	return nil, syscall.ESTALE
+}
