@@ -1,11 +1,6 @@
 #!/usr/bin/env bash
-# A cluster is founded on three nodes in one place, grows to seven, and is given three zones, with the founders in "east".
-# Status says "any one can be lost". East is destroyed, and the operator follows ForkguardZoneAtRisk: "Start its nodes on empty
-# disks with their old keys, all at once if you like". The three elect a leader of their own, start a second history from the
-# genesis, pass /readyz, and never give way, though the real cluster can reach them and keeps calling. Every device that happens
-# on one of them raises a lasting alarm. Promises B12 ("its nodes can all return at once on empty disks"), B8 and B7.
-# Cause: with "membership" gone, pollResult.wait (internal/server/raftlog/rejoin.go) takes this for the first start. The later
-# nodes are strangers to them, and hearIntroduction (internal/server/node/introduce.go) listens only if the node is the sole voter.
+# A cluster is founded on three nodes, and grows to three zones, with the founders in "east". East is destroyed, and started on empty
+# disks with its old keys and no "membership". It must not begin a second history, and no device may raise an alarm (P10).
 # CONTROL=1 keeps their membership files.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; save first

@@ -1,10 +1,7 @@
 #!/usr/bin/env bash
-# A cluster is founded on three nodes, grows to seven, and is given three zones, with the founders in "east", which keeps two of five
-# votes. East's data/ folders go back to a copy from before the growth; their "membership" files are current, and list the later voters.
-# They start while the other zones do not answer, elect a leader among themselves, pass /readyz and serve the old history, and the next
-# device raises an alarm. Promises B8 (not ready until it has caught up) and B7 (only old disks on ALL voters raise alarms).
-# Cause: silentLastVoters (internal/server/raftlog/rejoin.go) compares the disk with the membership file only for a sole voter.
-# CONTROL=1 leaves their data as it is: they then wait for the others.
+# A cluster is founded on three nodes, and grows to three zones, with the founders in "east". East's data/ folders go back to before
+# the growth, and start while the other zones do not answer. East must wait for them, and not serve its old history (P10).
+# CONTROL=1 leaves their data as it is.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; save first
 stop 0 1 2; for n in 0 1 2; do cp -a $T/n$n/data $T/old$n; done; start 0 1 2; ready 0 1 2

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# Three nodes. Node 2 is stopped with SIGTERM; meanwhile the leader is moved to a new port as the manual says. Then node 2 is started
-# again. All three are up on their own disks, the network is sound, and nothing can be read or saved, for good: the moved
-# node and node 2 each say that the other "does not answer". Promises B2 ("until all three are up"), B4 and B10.
-# Cause: node 2 asks and answers the other only at the address in its old policy, and no peer's report can give it the new one
-# (answerRecoveryRequest in internal/server/raftlog/rejoin.go, learnMembers in members.go). So neither ends its survey.
-# (A follower that is moved gets by on its farewell to the leader.) CONTROL=1 restarts the leader where it was.
+# Three nodes. Node 2 is stopped; meanwhile the leader is moved to a new port as the manual says. Once node 2 is started again,
+# the cluster must work. CONTROL=1 restarts the leader where it was.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; save first
 stop 2; save second

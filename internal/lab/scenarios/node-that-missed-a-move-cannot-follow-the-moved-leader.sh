@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
 # Five nodes. Node 4 is stopped; meanwhile node 1 is moved to a new port as the manual says, and later comes to lead.
-# Node 4 is started on its own disk, reaches three other nodes at their unchanged addresses, and yet never catches up: it
-# says "it knows of no leader" for as long as node 1 leads. Promises B4 and B10.
-# Cause: a node takes the log from the leader alone, at the address in its own old policy (follow, in
-# internal/server/raftlog/feed.go). Peers send their list of members only if it is longer (answerRecoveryRequest, rejoin.go),
-# and learnMembers (members.go) takes no new address. CONTROL=1 restarts node 1 where it was.
+# Node 4 must catch up when it is started. CONTROL=1 restarts node 1 where it was.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2 3 4; start 0 1 2 3 4; ready 0 1 2 3 4; save first
 stop 4

@@ -1,11 +1,7 @@
 #!/usr/bin/env bash
-# Six nodes. The disks of nodes 3 and 5 fail while node 4 is down. Each gets a new disk with its key, its settings and a join
-# line, as the manual says for a lost "membership". Both pass /readyz at once, though some of their blocks are only on node 4.
-# So the operator goes on to replace node 4's disk, and confirmed files are lost. Promises B26 and B111: an emptied node fails
-# /readyz until its blocks are back, and "that takes every other node, since one that is down may hold the only copy".
-# Cause: a node knows that it was emptied only by its membership file (RanBefore: !n.membership.firstRun, in
-# internal/server/node/node.go), which lies on the same disk by default. Without it, isRefilling (blocks/refill.go) excuses a silent node.
-# CONTROL=1 keeps the membership files: both nodes then wait for node 4, which is started on its old disk, and nothing is lost.
+# Six nodes. The disks of nodes 3 and 5 fail while node 4 is down. Each gets a new disk with its key, its settings and a join line,
+# but no "membership". Both must fail /readyz until node 4 has answered, since it may hold the only copy of some blocks.
+# CONTROL=1 keeps the membership files.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2 3 4 5; start 0 1 2 3 4 5; ready 0 1 2 3 4 5
 mkdir $T/files; for i in $(seq 200); do head -c 70K /dev/urandom >$T/files/$i; done

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# Three nodes in three zones. Something fills node 2's disk, so it cannot write its log and serves nobody. For as long as that lasts,
-# "cluster status" and a new count by "cluster lost" say "zones: any one can be lost", and forkguard_node_zone_loss_safe is 1.
-# The operator takes zone a down on that word, and all reads and saves stop. Promises B12 and B13 (the line, "or the reason why not"), and B112.
-# Cause: riskToLog (internal/server/census/zones.go) counts a voter as working if it answers the block service's pings (Blocks.Silent),
-# though it takes no part in the log. CONTROL=1 leaves the disk alone.
+# Three nodes in three zones. Something fills node 2's disk, so it cannot write its log. "cluster status" and "cluster lost"
+# must then not say that any zone can be lost. CONTROL=1 leaves the disk alone.
 . "$(dirname "$0")/nodes.bash"
 zones=(a b c)
 init() { local n; for n; do "$FG" node init $T/n$n --addr 127.0.0.1:$((7400 + n)) --zone ${zones[n]} >$T/name$n || exit 2; done; }

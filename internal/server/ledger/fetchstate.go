@@ -68,7 +68,7 @@ func (f *fetcher) fetchState(head format.Head, h *format.Header, commit func(*ba
 	if err == nil {
 		return nil
 	}
-	if err := f.dropUnfinishedState(); err != nil {
+	if err := f.dropUnfinishedState(keyFetching); err != nil {
 		return f.failure.set(err) // Open tries again, before anything is built on those layers
 	}
 	return fmt.Errorf("the state at epoch %d: %w", head.Size, err)
@@ -291,9 +291,9 @@ func (l *Ledger) deleteLayer(b *batch, dir format.Stamp, size uint64) error {
 
 // dropUnfinishedState removes the layers of a state that did not become a checkpoint. The
 // next checkpoint after it lists only what has changed since the one before, so they would show through.
-func (l *Ledger) dropUnfinishedState() error {
+func (l *Ledger) dropUnfinishedState(marker byte) error {
 	var size uint64
-	if err := l.getIfAny(key(keyFetching), integer(&size)); err != nil || size == 0 {
+	if err := l.getIfAny(key(marker), integer(&size)); err != nil || size == 0 {
 		return err
 	}
 	b := l.newBatch()
@@ -301,6 +301,6 @@ func (l *Ledger) dropUnfinishedState() error {
 	if err := l.eachDir(func(dir format.Stamp) error { return l.deleteLayer(b, dir, size) }); err != nil {
 		return err
 	}
-	b.Delete(key(keyFetching), nil)
+	b.Delete(key(marker), nil)
 	return b.Commit(pebble.Sync)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/server/triestore"
@@ -190,8 +191,28 @@ func (w *layerWriter) add(tag format.Tag, record []byte) {
 }
 
 func (w *layerWriter) flush() {
-	w.Set(w.layer.key(w.pages), w.buf[:w.filled], nil)
+	if k, page := w.layer.key(w.pages), w.buf[:w.filled]; w.spillTo != nil && w.Len() > spillAfter {
+		w.spill(k, page)
+	} else {
+		w.Set(k, page, nil)
+	}
 	w.pages, w.filled = w.pages+1, 0
+}
+
+// spillAfter bounds a checkpoint's batch, which lies in memory. One directory's layer may be larger than that.
+const spillAfter = 8 << 20
+
+// spill writes a page ahead of its checkpoint. Nobody reads a layer above the last checkpoint, and a
+// marker has such layers removed unless the batch is committed. Its sync then covers them too.
+func (w *layerWriter) spill(k, page []byte) {
+	if !w.hasSpilled {
+		w.hasSpilled = true
+		w.spillErr = w.spillTo.Set(key(keySpilled), codec.Encode(integer(&w.size)), pebble.NoSync)
+		w.Delete(key(keySpilled), nil)
+	}
+	if w.spillErr == nil {
+		w.spillErr = w.spillTo.Set(k, page, pebble.NoSync)
+	}
 }
 
 // A listing is a directory at a checkpoint.

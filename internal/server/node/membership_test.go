@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	backups "forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/rebuild"
 )
 
@@ -338,5 +339,43 @@ func TestARehearsedRestoreDoesNotLookForTheLiveNodes(t *testing.T) {
 		if after := m.nodes(); !slices.Equal(before, join) || !slices.Equal(after, join) {
 			t.Fatalf("it would call %v, and then %v", before, after)
 		}
+	}
+}
+
+func TestAPeersNewerAddressesWin(t *testing.T) {
+	genesis := new(format.Genesis)
+	genesis.Amendment.Nodes = nodesAt("a", "b")
+	for name, c := range map[string]struct {
+		join  []format.Node
+		heard raftlog.Roster
+		want  []format.Node
+	}{
+		"a newer policy":                {nil, raftlog.Roster{Policy: 3, Nodes: nodesAt("a", "moved")}, nodesAt("a", "moved")},
+		"no newer policy":               {nil, raftlog.Roster{Nodes: nodesAt("a", "moved")}, nodesAt("a", "b")},
+		"a line, and a peer that waits": {nodesAt("a", "line"), raftlog.Roster{Policy: 3, Nodes: nodesAt("a", "moved")}, nodesAt("a", "line")},
+		"a line, and a peer that works": {nodesAt("a", "b", "c"), raftlog.Roster{Policy: 3, Nodes: nodesAt("a", "x", "y"), Current: true}, nodesAt("a", "x", "y")},
+	} {
+		m := fx.Must(openMembership(t.TempDir(), genesis, c.join))
+		m.hear(c.heard)
+		if got := m.nodes(); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the nodes are %v", name, got)
+		}
+	}
+}
+
+func TestOnlyANewKeyProvesThatANodeNeverRan(t *testing.T) {
+	dir := t.TempDir()
+	open := func() *membership {
+		fx.Must(Init(dir))
+		return fx.Must(openMembership(dir, new(format.Genesis), nil))
+	}
+	m := open()
+	if m.mayHaveRun() {
+		t.Fatal("a new node may have run")
+	}
+	fx.Must(0, m.saveVoters([]format.NodeID{0}))
+	fx.Must(0, os.Remove(m.path))
+	if !open().mayHaveRun() {
+		t.Error("a node that has lost its membership takes itself for new")
 	}
 }

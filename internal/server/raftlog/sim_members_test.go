@@ -42,3 +42,27 @@ func TestANodeThatWentDownBeforeItWasUndrainedGetsNoVote(t *testing.T) {
 		s.over = true
 	})
 }
+
+func TestSimulationWithRememberedVoters(t *testing.T) {
+	for _, scenario := range []string{"mixed", "at-changes"} {
+		simulateSeeds(t, *simCount/2, func(s *simulation) {
+			s.keepsCommittedVoters = true
+			s.config.AwaitsIntroductions = true
+			s.strikeAll(scenario)
+		})
+	}
+}
+
+func TestADrainingLeaderSavesThoughNobodyTakesOver(t *testing.T) {
+	simulateSeeds(t, 5, func(s *simulation) {
+		leader, others := s.beginFast(3)
+		for _, n := range others {
+			n.machineStuck = true
+		}
+		s.sleep(4 * time.Second)
+		s.setState(leader, format.NodeDraining)
+		s.sleep(time.Second)
+		s.mustSave(leader)
+		s.over = true
+	})
+}

@@ -118,6 +118,7 @@ func (s *simulation) rebuild(left ...*simNode) {
 		}
 		*n.disk = simDisk{records: []simRecord{{codec.Encode(&seed), seed.lastIndex()}}, synced: 1, state: state}
 		n.lastVoters = seed.changes[0].base.voters.ids
+		n.committedVoters = CommittedVoters{}
 		n.planned = int(kept.Members)
 		n.copies = nil // the handshake keeps those out
 	}

@@ -66,3 +66,21 @@ func TestTheLogGoesOnWithoutAZoneAndNoOtherGetsAQuorum(t *testing.T) {
 		}
 	}
 }
+
+// The cluster is given its zones while it has four voters, and a fifth node that is down.
+func TestNoZoneKeepsTwoOfFourVotes(t *testing.T) {
+	simulateSeeds(t, 5, func(s *simulation) {
+		s.found(4)
+		s.demandProgress(s.nodes)
+		s.addNode()
+		s.zones = "abcab"
+		for _, n := range s.up() {
+			n.process.log.SetMembers(s.members(5), 0)
+		}
+		s.awaitSpreadVoters(3)
+		if s.until(5*time.Second, func() bool { return len(s.voters.ids) != 3 }) {
+			s.fail("one zone", "the voters have become %v", s.voters.ids)
+		}
+		s.over = true
+	})
+}

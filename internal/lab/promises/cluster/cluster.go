@@ -25,6 +25,7 @@ const (
 type node struct {
 	id        int
 	name      string // KEY@HOST:PORT
+	port      int
 	dir       string
 	namespace string   // the id of the process that keeps it
 	join      []string // all nodes at the time when it was added
@@ -45,7 +46,7 @@ type cluster struct {
 }
 
 func (c *cluster) newNode() *node {
-	n := &node{id: len(c.nodes)}
+	n := &node{id: len(c.nodes), port: nodePort}
 	n.dir = c.path("nodes", n.String())
 	n.namespace = c.network.addNode(n.id)
 	n.name = mustRun(c.program, "node", "init", n.dir, "--addr", fmt.Sprintf("%s:%d", nodeAddress(n.id), nodePort))
@@ -112,7 +113,7 @@ func (c *cluster) mark(impaired bool, nodes ...*node) {
 func (c *cluster) start(nodes ...*node) {
 	c.say("start %v", nodes)
 	for _, n := range nodes {
-		args := []string{"-t", n.namespace, "-n", c.program, "node", "run", n.dir,
+		args := []string{"-t", n.namespace, "-n", c.program, "node", "run", n.dir, "--listen", fmt.Sprintf(":%d", n.port),
 			"--genesis", c.path("genesis"), "--monitor", fmt.Sprintf(":%d", monitorPort)}
 		if c.profile.warmHistory > 0 {
 			args = append(args, "--warm-history", c.profile.warmHistory.String())

@@ -26,6 +26,8 @@ var scenarios = map[string]scenario{
 	"rolling-restart":  (*conductor).rollingRestart,
 	"empty-disk":       (*conductor).emptyDisk,
 	"old-disk":         (*conductor).oldDisk,
+	"move":             (*conductor).moveDuringFault,
+	"lose-membership":  (*conductor).loseMembership,
 	"wiped-leader":     (*conductor).electWipedNode,
 	"idle-holder":      (*conductor).cutIdleHolder,
 	"lease-restart":    (*conductor).restartUnderLease,

@@ -42,6 +42,7 @@ var profiles = map[string]profile{
 		harass: true, pace: 1},
 	"voters":      {nodes: 3, minNodes: 2, maxNodes: 4, scenarios: resizes, harass: true, pace: 1},
 	"voters-told": {nodes: 3, minNodes: 2, maxNodes: 4, scenarios: resizes, harass: true, pace: 1, fullJoin: true},
+	"moves":       {nodes: 5, scenarios: []string{"move", "move", "lose-membership", "kill-all"}, harass: true, pace: 1},
 	"wiped":       {nodes: 5, scenarios: []string{"wiped-leader"}, pace: 3},
 	"leases":      {nodes: 3, scenarios: []string{"lease-restart", "lease-restart", "idle-holder"}, harass: true, pace: 1},
 	"retention": {nodes: 5, minNodes: 4, maxNodes: 6, scenarios: slices.Concat(everyday, resizes[:3], []string{"absence", "absence"}),

@@ -1,0 +1,11 @@
+# A disk without membership was ready too soon
+
+Date: 2027-01-09. Status: fixed.
+
+Found by an independent test of the operator's runbooks. Two such nodes passed `/readyz` while a third was down, so the operator replaced that one's disk too, and lost 12 to 15 of 200 files.
+
+**Cause.** Only `membership` told a node that it had been emptied, and a node that was not emptied excuses one silent peer.
+
+**Fix.** A node with no blocks counts as emptied unless it has [the proof that it never ran](founders-on-empty-disks-began-a-second-history.md).
+
+**Tests.** `replaced-disk-without-membership-is-ready-too-soon`.
