@@ -221,7 +221,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		}
 		kind := ofAttributes
 		if resize {
-			kind = atOffset
+			kind = toSize(in.Size)
 		}
 		var cut bool
 		err := f.admitted(ctx, n, kind, func() error {
@@ -279,7 +279,7 @@ func (f *fileSystem) truncateByPath(ctx context.Context, n *node, in *fuse.SetAt
 	}
 	request := *in // The save may outlive the kernel's request.
 	lasting := withAuthor(f.life, authorOf(ctx))
-	if err := f.admit(ctx, n, atOffset); err != nil {
+	if err := f.admit(ctx, n, toSize(in.Size)); err != nil {
 		return err
 	}
 	return f.finish(ctx, n, func() error {

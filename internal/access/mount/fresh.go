@@ -43,6 +43,7 @@ func (f *fileSystem) learn(n *node, found *client.Info, began uint64) {
 		n.info.Mode, n.info.Links = found.Mode, found.Links
 		n.info.UID, n.info.GID = found.UID, found.GID
 		apply(&n.info, n.unsaved, changed)
+		n.noteVersion(found)
 		return
 	}
 	oldSize := n.info.Size
@@ -170,7 +171,7 @@ func (f *fileSystem) pinNewest(ctx context.Context, n *node, flags uint32) (newe
 	hasAppends := n.appended && !n.refused
 	f.mu.Unlock()
 	if hasAppends && needsContents {
-		_ = f.flush(ctx, n) // Others' appends show only after this. A failure is for the writer to hear of.
+		_ = f.flushAppends(ctx, n) // Others' appends show only after this. A failure is for the writer to hear of.
 	}
 	tree := f.source
 	confirms := f.confirmsOpening(&shown, flags)
@@ -213,7 +214,7 @@ func (f *fileSystem) overtakeDescriptors(ctx context.Context, n *node, old clien
 		savedSince := n.info.Tree != old.Tree && n.info.Version == 0 // by a deferred change, which has no epoch
 		return n.draft == nil && n.info.Tree != newest.Tree && !n.isNewerThan(newest) && !savedSince
 	}
-	if err := f.saveLateAppends(ctx, n); err != nil {
+	if err := f.settle(ctx, n); err != nil {
 		return err
 	}
 	f.mu.Lock()
@@ -242,22 +243,6 @@ func (f *fileSystem) overtakeDescriptors(ctx context.Context, n *node, old clien
 		f.noteGrowth(n, from)
 		return nil
 	})
-}
-
-// saveLateAppends saves those that have kept n from the version which a read has just found.
-// It takes n's lock to ask, since a write may still be making its draft.
-func (f *fileSystem) saveLateAppends(ctx context.Context, n *node) error {
-	var hasAppends bool
-	err := n.with(ctx, func() error {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		hasAppends = n.appended && !n.refused
-		return nil
-	})
-	if hasAppends {
-		_ = f.flush(ctx, n) // A failure is for the writer to hear of.
-	}
-	return cmp.Or(err, ctx.Err())
 }
 
 // prepareCut comes before a truncation by path, and reports whether n shows an old version. What a mapping

@@ -27,6 +27,8 @@ type handle struct {
 	displaced bool
 	// flushed is when a descriptor of it was last closed.
 	flushed time.Time
+	// closeFailed is set if that close has reported a loss.
+	closeFailed bool
 	// appends is set if it was opened for writing with O_APPEND.
 	appends bool
 	// direct is set if it appends, or was opened only to write to content that is there. Such a handle bypasses
@@ -44,6 +46,9 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h.appends = h.writes && flags&syscall.O_APPEND != 0
 	addsToContent := n.info.Size > 0 && flags&syscall.O_TRUNC == 0
 	h.direct = h.appends || h.writes && !h.reads && addsToContent
+	if h.reads {
+		f.noteNewReader(n)
+	}
 	out.Fh = f.next()
 	f.handles[out.Fh] = h
 	n.opens++

@@ -109,8 +109,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 		if err := f.allow(ctx, caller(in.Caller), dir, fuse.W_OK|fuse.X_OK); err != nil {
 			return err
 		}
-		// Whoever finds the new name must find what was written under the old.
-		if err := f.flush(ctx, n); err != nil {
+		if err := f.publish(ctx, n, true); err != nil {
 			return err
 		}
 		// A link puts a file into place as a rename does.

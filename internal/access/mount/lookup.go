@@ -59,8 +59,8 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 	if n == nil {
 		return nil, err
 	}
-	// An append that came meanwhile has kept n at its old version.
-	err = f.saveAppends(ctx, dir, name)
+	// A draft may have kept n at its old version.
+	err = f.settleName(ctx, dir, name)
 	if err == nil {
 		err = f.withFreshPages(ctx, n, func() {
 			n.fillEntry(out)
@@ -80,7 +80,7 @@ func (f *fileSystem) lookup(ctx context.Context, thread kernel.Thread, dir *node
 		if n, err := f.lookupNew(ctx, dir, name); n != nil || err != nil {
 			return n, err
 		}
-		if err := f.saveAppends(ctx, dir, name); err != nil {
+		if err := f.settleName(ctx, dir, name); err != nil {
 			return nil, err
 		}
 		err = f.enter(ctx, 1, func() (err error) {
@@ -236,7 +236,7 @@ func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err e
 func (f *fileSystem) rank(n *node, found *finding) int {
 	info := found.info
 	switch {
-	case n.refused, n.stranded, n.isFollowedLog(), fileType(&n.info) != fileType(info):
+	case n.refused, n.appendsStuck, n.stranded, f.isFollowedLog(n), fileType(&n.info) != fileType(info):
 		return 0
 	case n.draft != nil:
 		return 3

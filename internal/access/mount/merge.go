@@ -14,8 +14,9 @@ import (
 )
 
 // A draft is saved only onto the version that the mount knows to be the newest. This file decides
-// what becomes of it if another machine has saved first. Mostly the draft replaces that version, or
-// under a lock is laid over it. But a truncation must not erase what was saved under a lock after it
+// what becomes of it if another machine has saved first. The draft may replace that version only if it has bytes
+// of its own, and carries no old ones over an append or a locked write: see mayReplace. Otherwise its changes are laid over
+// that version, or it fails. A truncation must not erase what was saved under a lock after it
 // was called, and a write at the end may have been an append. See journal/a-late-truncation-yields.md.
 
 // errOvertakenDraft says that a draft can neither replace a newer version nor be merged with it.
@@ -26,7 +27,7 @@ const savesXattr = "forkguard.saves"
 
 // saveCounts count those saves of a file that a truncation which was called earlier must not erase.
 type saveCounts struct {
-	Appends uint32
+	Appends uint32 // in bytes
 	Edits   uint32 // by mounts that held a lock
 }
 
@@ -41,12 +42,13 @@ func saveCountsOf(info *client.Info) (counts saveCounts) {
 // counts. A rewrite is left to findFencedWrite, unless the file itself was locked, or a lock's own process has written it.
 func (d *draft) countSave(onto *client.Info, underLock bool) (value []byte, counted bool) {
 	counts := saveCountsOf(onto)
-	switch {
-	case !d.positioned && len(d.written) > 0:
-		counts.Appends++
-	case d.positioned && (d.locked || len(d.holders) > 0 || underLock && !d.isRewrite()):
+	if d.appendedBytes > 0 {
+		counts.Appends += max(uint32(d.appendedBytes), 1)
+	}
+	if d.positioned && (d.locked || len(d.holders) > 0 || underLock && !d.isRewrite()) {
 		counts.Edits++
-	default:
+	}
+	if counts == saveCountsOf(onto) {
 		return onto.Xattrs[savesXattr], false
 	}
 	value, _ = binary.Append(nil, binary.BigEndian, counts) // It has a fixed size.
@@ -73,6 +75,7 @@ type yieldedCut struct {
 	cut
 	handles []uint64
 	counted bool // that save was, so whoever locks the file goes on from it
+	wasRead bool // one of the handles has read that save since
 }
 
 // newestOrShown returns the newest version of n's file. If there is none, the one that n shows stands
@@ -107,15 +110,20 @@ func (f *fileSystem) newCut(ctx context.Context, n *node, size uint64) (c cut, e
 }
 
 // resumeCut comes before a write at an offset. If that goes on with a rewrite whose truncation
-// has yielded, it must not land in another machine's version. The caller holds n's lock.
-func (f *fileSystem) resumeCut(n *node, handle uint64) error {
+// has yielded, it must not land in another machine's version. One beyond the cut may as well go on from
+// that version, which must not turn into zeros. The caller holds n's lock.
+func (f *fileSystem) resumeCut(n *node, handle uint64, offset int64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	y := n.yielded
 	if y == nil || !slices.Contains(y.handles, handle) {
 		return nil
 	}
-	if n.draft != nil {
+	if y.wasRead && f.isLocked(n) {
+		n.yielded = nil
+		return nil
+	}
+	if n.draft != nil || offset > y.size || y.wasRead {
 		return errOvertakenDraft
 	}
 	n.yielded = nil
@@ -123,6 +131,43 @@ func (f *fileSystem) resumeCut(n *node, handle uint64) error {
 	n.draft.truncate(y.cut)
 	n.markPagesStale()
 	return nil
+}
+
+// mayJoin reports whether a change may go into n's draft. A draft that is merged with a newer version moves all of its
+// bytes to the end, or none. So appends share one only with a rewrite, which must not be saved early. The caller holds n's lock.
+func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch d := n.draft; {
+	case d == nil || n.gone:
+		return true
+	case d.lostItsLock():
+		return d.doomed // The change then fails: see continuesDropped.
+	case kind.appends:
+		return !d.positioned || d.isRewrite() && !d.isBare()
+	case kind.positioned:
+		return d.positioned || d.isBare() || kind.resizes && kind.size <= d.kept
+	}
+	return true
+}
+
+// isBare reports whether the draft has no bytes of its own.
+func (d *draft) isBare() bool { return len(d.written) == 0 }
+
+// mayReplace reports whether the draft may be saved as it is in place of a newer version, as the last to close.
+func (d *draft) mayReplace(newer *client.Info) bool {
+	carriesOldBytes := !d.isRewrite() && saveCountsOf(newer) != saveCountsOf(new(d.base.Info()))
+	return !d.isBare() && !carriesOldBytes && !d.isCutOvertaken(newer)
+}
+
+// overwritesAppends reports whether the draft has bytes where a newer version has appends that its writers never saw.
+func (d *draft) overwritesAppends(newer *client.Info) bool {
+	base := d.base.Info()
+	if d.isRewrite() || saveCountsOf(newer).Appends == saveCountsOf(&base).Appends {
+		return false
+	}
+	beyond := d.after(base.Size)
+	return len(beyond) > 0 && max(beyond[0].Start, base.Size) < newer.Size
 }
 
 // merges reports whether the draft is laid over whatever other machines have saved since it was begun.
@@ -145,7 +190,8 @@ func (d *draft) isCutOvertaken(newer *client.Info) bool {
 }
 
 // findFencedWrite looks in the history for a write since the draft's truncation that was under a lock,
-// and was not counted: a rewrite, or one by a program without a mount. The caller holds n's lock.
+// and was not counted: a rewrite, or one by a program without a mount. For a new file, so counts a file
+// that was put into its place, which on a disk its writes would never reach. The caller holds n's lock.
 func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *client.Info) error {
 	d := n.draft
 	if !d.truncated || d.cut.stands || d.isCutOvertaken(newest) || newest.Tree == d.cut.of.Tree {
@@ -160,7 +206,8 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 		wasShown := v.Epoch != laterEpoch // One that its own epoch replaced never was.
 		laterEpoch = v.Epoch
 		reachedCut = v.Epoch <= d.cut.of.Epoch || wasShown && v.Info.Tree == d.cut.of.Tree
-		isFenced = !reachedCut && v.Fenced && v.Action == "write"
+		tookItsName := d.cut.of.ID != newest.ID && (v.Action == "rename" || v.Action == "link")
+		isFenced = !reachedCut && (v.Fenced && v.Action == "write" || tookItsName)
 		return !reachedCut && !isFenced
 	})
 	if err != nil {
@@ -175,7 +222,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 // reconsider prepares n's draft for another attempt, after its file was found to have a newer
 // version. It fails if the draft had to be dropped. The caller holds n's lock.
 func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
-	if d := n.draft; d != nil && !n.isNew && !d.merges() && !d.mayBeAppends() {
+	if d := n.draft; d != nil && !n.isNew && !d.merges() && !d.mayBeAppends() && !d.isBare() {
 		newest, err := f.newest(ctx, n)
 		if isMissing(err) {
 			return nil // It is gone, and nothing is saved.
@@ -186,7 +233,7 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 		if err != nil {
 			return err
 		}
-		if !d.isCutOvertaken(&newest) {
+		if d.mayReplace(&newest) {
 			d.replaces = &newest
 			return nil
 		}
@@ -209,12 +256,16 @@ func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*
 		return nil, err
 	}
 	switch {
+	case n.isNew && d.nameless && d.positioned:
+		return nil, errOvertakenDraft
 	case d.isCutOvertaken(&info):
 		return f.rebaseOvertakenCut(ctx, n, newer)
 	case !d.positioned:
 		return d.layOver(ctx, newer, info.Size-d.kept)
 	case d.mayBeAppends() && info.Tree != d.base.Info().Tree:
 		return f.rebaseEnd(ctx, n, newer)
+	case d.overwritesAppends(&info) && !f.isBehind(n):
+		return nil, errOvertakenDraft
 	}
 	return d.layOver(ctx, newer, 0)
 }
@@ -236,6 +287,7 @@ func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*d
 			return nil, err
 		}
 	}
+	rebased.appendedBytes = d.appendedBytes
 	rebased.inPlace = rebased.inPlace || d.inPlace
 	return rebased, nil
 }
@@ -262,7 +314,7 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 	uncut.atLeast = d.size
 	f.mu.Lock()
 	if counted := saveCountsOf(&info) != saveCountsOf(&d.cut.of); !d.locked || !counted {
-		n.yielded = &yieldedCut{d.cut, d.handles, counted}
+		n.yielded = &yieldedCut{cut: d.cut, handles: d.handles, counted: counted}
 	}
 	nothingLeft := len(d.written) == 0 && d.size <= info.Size && !d.byPath
 	f.mu.Unlock()
@@ -275,7 +327,8 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 // wasOnlyAppendedTo reports whether counted appends lead from a version to a newer one.
 func (f *fileSystem) wasOnlyAppendedTo(ctx context.Context, old *client.Info, newer *client.File) (bool, error) {
 	then, now := saveCountsOf(old), saveCountsOf(new(newer.Info()))
-	if now.Edits != then.Edits || now.Appends == then.Appends {
+	growth := newer.Info().Size - old.Size
+	if now.Edits != then.Edits || growth <= 0 || now.Appends-then.Appends != uint32(growth) {
 		return false, nil
 	}
 	return newer.HasPrefix(ctx, f.client.OpenInfo(*old))
@@ -283,7 +336,9 @@ func (f *fileSystem) wasOnlyAppendedTo(ctx context.Context, old *client.Info, ne
 
 // keepAppends returns the draft followed by what was appended since its truncation, as on a local disk.
 func (d *draft) keepAppends(ctx context.Context, newer *client.File) (*draft, error) {
-	rebased, err := d.layOver(ctx, newer, 0)
+	uptoAppends := *d
+	uptoAppends.cut.size = min(d.cut.size, d.cut.of.Size) // or a longer size would have them twice
+	rebased, err := uptoAppends.layOver(ctx, newer, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -270,8 +270,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		if err := f.permitRename(ctx, caller(in.Caller), &r); err != nil {
 			return err
 		}
-		// Whoever finds the new name must find what was written under the old.
-		if err := f.flush(ctx, r.node); err != nil {
+		if err := f.publish(ctx, r.node, r.replaced != nil); err != nil {
 			return err
 		}
 		return r.node.with(ctx, func() error {

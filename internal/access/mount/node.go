@@ -59,6 +59,8 @@ type node struct {
 	openings         []opening    // who has opened it while it was new
 	refused          bool         // the draft is not shown to new opens: see refuse
 	appended         bool         // the draft holds appended bytes, and nothing else
+	appendsStuck     bool         // their save has failed, so lookups get a node without them
+	passedBy         *client.Info // a version other than the draft's base, which a read has found since
 	ticket           *ticket      // its last deferred change
 	timer            *time.Timer  // will save them
 	checked          time.Time    // when info was last known to be of the newest version
@@ -73,6 +75,7 @@ type node struct {
 	endMayMove bool // the draft has only writes that may be appends
 	extended   bool // it has, whether or not a program has seen that
 	watched    bool // see watchEnd
+	midCall    bool // its last append may be a part of a longer call
 
 	pages       pageState
 	kernelSize  sizeBounds

@@ -222,7 +222,14 @@ func TestAMappedWriteThatHasFailedUndoesNoSaveOfAnotherMachine(t *testing.T) {
 	if _, status := b.fs.Write(nil, in, []byte("ours")); status.Ok() {
 		t.Fatal("the write has succeeded")
 	}
-	b.wantSaved(in, "/lock", "theirs")
+	if status := b.fs.Fsync(nil, &fuse.FsyncIn{InHeader: in.InHeader, Fh: in.Fh}); status != fuse.EIO {
+		t.Fatalf("the first fsync has ended with %v", status)
+	}
+	closed := b.fs.Flush(nil, &fuse.FlushIn{InHeader: in.InHeader, Fh: in.Fh})
+	if closed != fuse.EIO {
+		t.Fatalf("the close has ended with %v", closed)
+	}
+	b.wantSaved(b.openToWrite(b.file), "/lock", "theirs")
 }
 
 func TestAWriteThatFailsHalfwayLeavesEarlierWritesAlone(t *testing.T) {

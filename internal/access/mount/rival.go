@@ -83,7 +83,7 @@ func (f *fileSystem) lookupNew(ctx context.Context, dir *node, name string) (*no
 	if n == nil {
 		return nil, nil
 	}
-	if err := f.saveAppends(ctx, dir, name); err != nil {
+	if err := f.settleName(ctx, dir, name); err != nil {
 		return nil, err
 	}
 	var rival *client.Info
@@ -121,6 +121,6 @@ func (f *fileSystem) joinRival(ctx context.Context, n *node) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	n.appended = !n.isNew && !n.draft.positioned
+	n.appended = !n.isNew && n.draft != nil && !n.draft.positioned
 	return nil
 }

@@ -95,7 +95,10 @@ func (f *fileSystem) saveSiblings(ctx context.Context, n *node) error {
 		}
 		err := settle(ctx, sibling)
 		go f.dropStalePages(sibling) // The kernel may have locked a page for this request.
-		if err != nil && !wasDropped(err) {
+		f.mu.Lock()
+		undoesNothing := sibling.appendsStuck && ctx.Err() == nil
+		f.mu.Unlock()
+		if err != nil && !wasDropped(err) && !undoesNothing {
 			return err
 		}
 	}

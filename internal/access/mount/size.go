@@ -24,6 +24,8 @@ type sizeBounds struct {
 	emptiers []uint64
 	// tooLarge is the size that the kernel may still have of a file that has shrunk, or 0. No notice lowers it.
 	tooLarge int64
+	// outdated is set once another version has changed the size, until a program here sets it.
+	outdated bool
 	// lookedUp has the least size among the lookups that the kernel may not have taken in yet.
 	lookedUp lookupAnswer
 }
@@ -131,7 +133,9 @@ func (f *fileSystem) noteMovedAppend(n *node, size, kernelSize int64) {
 	defer f.mu.Unlock()
 	n.resizes++
 	n.info.Size = size
-	f.noteGrowth(n, kernelSize)
+	if n.kernelSize.outdated { // and not just emptied late by an open with O_TRUNC
+		f.noteGrowth(n, kernelSize)
+	}
 }
 
 // isAtFormerEnd reports whether a write at an offset may be meant for the end. The caller holds mu.

@@ -34,15 +34,19 @@ func (f *fileSystem) hidesEnd(n *node) bool {
 	return false
 }
 
+// isEndHidden is hidesEnd for a caller who does not hold mu.
+func (f *fileSystem) isEndHidden(n *node) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.hidesEnd(n)
+}
+
 // settleEnd comes before the kernel learns the size at which it will end a read. That read would
 // save n's appends, and end within another machine's if they moved. With followed, n has just
 // moved to a newer version. The caller holds no lock.
 func (f *fileSystem) settleEnd(ctx context.Context, n *node, followed bool) error {
-	f.mu.Lock()
-	unsaved := f.hidesEnd(n)
-	f.mu.Unlock()
-	if unsaved {
-		_ = f.flush(ctx, n) // A failure is for the writer to hear of.
+	if f.isEndHidden(n) {
+		_ = f.flushIf(ctx, n, func(*draft) bool { return f.isEndHidden(n) }) // A failure is for the writer to hear of.
 	}
 	f.mu.Lock()
 	moved := followed || n.appendsMoved

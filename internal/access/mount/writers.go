@@ -46,15 +46,30 @@ type authorship struct {
 	givenUp []uint64    // the handles whose last close has failed to save it
 	fences  []*fileLock // the locks that the mount held meanwhile
 	holders []*fileLock // those of them whose own processes have changed it
-	locked  bool        // its file was locked meanwhile, so others may be writing other ranges
-	byPath  bool        // attributes were set with no handle, as even fchmod sets them
-	mapped  bool        // some of it came from a mapping
-	doomed  bool        // it was given up, and is never saved
+	// employers are those of them whose processes' descendants have.
+	employers []*fileLock
+	lineages  map[uint32][]uint32 // of its threads, where that was needed
+	locked    bool                // its file was locked meanwhile, so others may be writing other ranges
+	byPath    bool                // attributes were set with no handle, as even fchmod sets them
+	mapped    bool                // some of it came from a mapping
+	nameless  bool                // it is of a new file that was refused, so that others could take the name
+	doomed    bool                // it was given up, and is never saved
 }
 
 // lostItsLock reports whether the draft can never be saved.
 func (a *authorship) lostItsLock() bool {
 	return a.doomed || slices.ContainsFunc(a.fences, (*fileLock).lost)
+}
+
+// lineageOf returns a thread's process and its ancestors, which are read once for each draft.
+func (a *authorship) lineageOf(thread uint32) []uint32 {
+	if a.lineages == nil {
+		a.lineages = map[uint32][]uint32{}
+	}
+	if _, known := a.lineages[thread]; !known {
+		a.lineages[thread] = kernel.Thread(thread).Lineage()
+	}
+	return a.lineages[thread]
 }
 
 func appendNew[T comparable](list []T, item T) []T {
@@ -79,10 +94,15 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	released := func(l *fileLock) bool { return len(l.ranges) == 0 && !l.lost() }
 	d.fences = slices.DeleteFunc(d.fences, released)
 	d.holders = slices.DeleteFunc(d.holders, released)
+	d.employers = slices.DeleteFunc(d.employers, released)
 	for _, l := range by.locks {
 		// A thread may end before the unlock, so this is the time to ask.
 		if !slices.Contains(d.holders, l) && (kernel.Thread(by.thread).IsIn(l.pid) || by.mapped && f.mayHaveMapped(l, n)) {
 			d.holders = append(d.holders, l)
+		}
+		isKnown := by.mapped || slices.Contains(d.holders, l) || slices.Contains(d.employers, l)
+		if !isKnown && f.employs(l, func() []uint32 { return d.lineageOf(by.thread) }) {
+			d.employers = append(d.employers, l)
 		}
 		d.fences = appendNew(d.fences, l)
 	}
@@ -109,7 +129,7 @@ func (f *fileSystem) handlesOf(n *node, by author) (ids []uint64) {
 		return []uint64{by.handle}
 	}
 	for id, h := range f.handles {
-		if h.node == n && h.writes && (by.mapped || h.opener == by.thread) {
+		if h.node == n && h.writes && (by.mapped && h.reads || !by.mapped && h.opener == by.thread) {
 			ids = append(ids, id)
 		}
 	}
@@ -117,13 +137,22 @@ func (f *fileSystem) handlesOf(n *node, by author) (ids []uint64) {
 }
 
 // A changeKind says what a request does to a file.
-type changeKind int
+type changeKind struct {
+	appends    bool
+	positioned bool
+	resizes    bool
+	size       int64 // that it sets, if it resizes
+}
 
-const (
-	ofAttributes changeKind = iota
-	atOffset                // it writes at an offset, or sets the size
-	atEnd                   // it appends
+var (
+	ofAttributes = changeKind{}
+	atOffset     = changeKind{positioned: true}
+	atEnd        = changeKind{appends: true}
 )
+
+func toSize(size uint64) changeKind {
+	return changeKind{positioned: true, resizes: true, size: int64(size)}
+}
 
 // admit takes n's lock for a request's change, once any draft that the change must not
 // share has been saved or dropped.
@@ -137,7 +166,7 @@ func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error 
 		if err := n.lock.lock(ctx); err != nil {
 			return err
 		}
-		f.restartIfDoomed(n)
+		f.restartIfDoomed(n, authorOf(ctx))
 		if f.mayJoin(n, kind) {
 			return nil
 		}
@@ -163,31 +192,18 @@ func (f *fileSystem) admitted(ctx context.Context, n *node, kind changeKind, do 
 
 // restartIfDoomed empties a new file whose writes were dropped, so that the next change
 // creates it. The caller holds n's lock.
-func (f *fileSystem) restartIfDoomed(n *node) {
+func (f *fileSystem) restartIfDoomed(n *node, by author) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n.draft == nil || !n.draft.doomed {
+	if n.draft == nil || !n.draft.doomed || f.continuesDropped(n, by) {
 		return
 	}
 	n.draft.discard()
 	n.draft = n.draft.blank(n.draft.base)
+	n.draft.nameless = true
 	n.info.Size = 0
 	n.markPagesStale()
 	go f.dropStalePages(n)
-}
-
-// mayJoin reports whether a change may go into n's draft. The caller holds n's lock.
-func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	d := n.draft
-	if d == nil || n.gone {
-		return true
-	}
-	// A draft that is merged with a newer version moves all of its bytes to the end, or none.
-	mixes := kind == atEnd && d.positioned || kind == atOffset && !d.positioned && len(d.written) > 0
-	mustNotMix := (d.locked || f.isLocked(n)) && !d.truncated
-	return !d.lostItsLock() && !(mixes && mustNotMix)
 }
 
 // errDropped says that a handle's writes will never be saved. Programs get EIO.
@@ -219,8 +235,7 @@ func (n *node) dropWrites() {
 		n.noteDropped(id)
 	}
 	if n.isNew {
-		n.refused = true
-		n.detach()
+		n.refuse()
 		return
 	}
 	id := n.info.ID

@@ -5,6 +5,8 @@ package kernel
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +37,24 @@ func (t Thread) Status() map[string]string {
 func (t Thread) IsIn(process uint32) bool {
 	err := unix.Tgkill(int(process), int(t), 0)
 	return err == nil || err == unix.EPERM
+}
+
+// Lineage returns the thread's process and its ancestors, as far as they can be seen. For thread 0 that is process 0.
+func (t Thread) Lineage() (processes []uint32) {
+	if t == 0 {
+		return []uint32{0}
+	}
+	for t != 0 {
+		status := t.Status()
+		process, _ := strconv.ParseUint(status["Tgid"], 10, 32)
+		parent, _ := strconv.ParseUint(status["PPid"], 10, 32)
+		if process == 0 || slices.Contains(processes, uint32(process)) {
+			break // It has ended, and its number may have been used again.
+		}
+		processes = append(processes, uint32(process))
+		t = Thread(parent)
+	}
+	return processes
 }
 
 // IsOurs reports whether the thread belongs to this process.
