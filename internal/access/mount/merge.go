@@ -207,7 +207,8 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 		laterEpoch = v.Epoch
 		reachedCut = v.Epoch <= d.cut.of.Epoch || wasShown && v.Info.Tree == d.cut.of.Tree
 		tookItsName := d.cut.of.ID != newest.ID && (v.Action == "rename" || v.Action == "link")
-		isFenced = !reachedCut && (v.Fenced && v.Action == "write" || tookItsName)
+		isKnownToHolder := d.locked && v.Epoch <= d.cut.writesFollow // The lock has shown it before any write.
+		isFenced = !reachedCut && (v.Fenced && v.Action == "write" || tookItsName && !isKnownToHolder)
 		return !reachedCut && !isFenced
 	})
 	if err != nil {
