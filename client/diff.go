@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
@@ -22,8 +24,11 @@ type Difference struct {
 	Path          string
 	Before, After *Info // nil where there is nothing
 	// Unreadable means a directory in which something differs, but that this
-	// device has no keys to.
+	// device has no keys to, or that a view hides with [ErrUnprotected].
 	Unreadable bool
+
+	why error      // it is unreadable
+	tag format.Tag // of the last name
 }
 
 // Diff calls visit for each difference at or below a path, from v to another
@@ -41,7 +46,7 @@ func (v *View) DiffEntries(ctx context.Context, to *View, name string, visit fun
 }
 
 func (v *View) diff(ctx context.Context, to *View, name string, skip func(before, after *Info) bool, visit func(Difference) error) error {
-	d := differ{v.client, [2]uint64{v.epoch, to.epoch}, skip, visit}
+	d := differ{client: v.client, at: [2]uint64{v.epoch, to.epoch}, skip: skip, visit: visit}
 	var (
 		infos [2]*Info
 		tags  format.Path
@@ -53,6 +58,7 @@ func (v *View) diff(ctx context.Context, to *View, name string, skip func(before
 			return fail("diff", name, err)
 		}
 		paths = append(paths, a.tags)
+		d.then[i] = a.policy
 		if a.Status == format.OK {
 			infos[i], tags = new(a.entry()), a.tags
 		}
@@ -78,6 +84,7 @@ type differ struct {
 	at     [2]uint64
 	skip   func(before, after *Info) bool
 	visit  func(Difference) error
+	then   [2]*state.Policy
 }
 
 // checkProtected holds both states of each protected directory below some paths against
@@ -88,19 +95,49 @@ func (d *differ) checkProtected(ctx context.Context, paths []format.Path) error 
 		if !rule.Protects() || !slices.ContainsFunc(paths, rule.Path.Within) {
 			continue
 		}
-		var errs [2]error
-		for i, size := range d.at {
-			_, errs[i] = d.client.device.Read(ctx, device.ReadRequest{At: size, Queries: []format.Query{{Kind: format.Stat, Path: rule.Path}}})
-			if errs[i] == nil {
-				errs[i] = d.client.checkNames(ctx, size, rule.Path)
+		for _, size := range d.at {
+			_, err := d.client.device.Read(ctx, device.ReadRequest{At: size, Queries: []format.Query{{Kind: format.Stat, Path: rule.Path}}})
+			if err == nil {
+				err = d.client.checkNames(ctx, size, rule.Path)
+			}
+			if err != nil && !errors.Is(err, ErrUnprotected) {
+				return err
 			}
 		}
-		bothEarlier := errors.Is(errs[0], ErrUnprotected) && errors.Is(errs[1], ErrUnprotected)
-		if err := cmp.Or(errs[0], errs[1]); err != nil && !bothEarlier {
+	}
+	return nil
+}
+
+// checkSymlinks fails with ErrUnprotected for a symlink that was on the way to a directory which is protected now.
+func (d *differ) checkSymlinks(ctx context.Context, tags format.Path, infos ...*Info) error {
+	for i, info := range infos {
+		if info == nil || info.Mode.Type() != fs.ModeSymlink || !verify.ProtectedSince(d.then[i], d.client.device.KnownPolicy(), tags) {
+			continue
+		}
+		if _, err := d.client.device.Read(ctx, device.ReadRequest{At: d.at[i], Queries: []format.Query{{Kind: format.Stat, Path: tags}}}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// unreadable reports a directory that cannot be compared, or returns any other error.
+func (d *differ) unreadable(difference Difference, err error) error {
+	switch {
+	case err == errNotReader:
+		difference.why = err
+	case errors.Is(err, ErrUnprotected) && !errors.Is(err, ErrTampering):
+		difference.why = ErrUnprotected
+	default:
+		return fail("diff", difference.Path, err)
+	}
+	for _, info := range []*Info{difference.Before, difference.After} {
+		if info != nil {
+			info.Target = ""
+		}
+	}
+	difference.Unreadable = true
+	return d.visit(difference)
 }
 
 func alike(a, b *Info) bool {
@@ -115,8 +152,15 @@ func (d *differ) entry(ctx context.Context, name string, tags format.Path, befor
 			info.Zone = zoneAt(d.client.device.KnownPolicy(), tags)
 		}
 	}
+	difference := Difference{Path: name, Before: before, After: after}
+	if len(tags) > 0 {
+		difference.tag = tags[len(tags)-1]
+	}
+	if err := d.checkSymlinks(ctx, tags, before, after); err != nil {
+		return d.unreadable(difference, err)
+	}
 	if !d.skip(before, after) {
-		if err := d.visit(Difference{Path: name, Before: before, After: after}); err != nil {
+		if err := d.visit(difference); err != nil {
 			return err
 		}
 	}
@@ -124,10 +168,9 @@ func (d *differ) entry(ctx context.Context, name string, tags format.Path, befor
 		return nil
 	}
 	pairs, err := d.children(ctx, tags)
-	if err == errNotReader {
-		return d.visit(Difference{name, before, after, true})
+	if err != nil {
+		return d.unreadable(difference, err)
 	}
-	err = fail("diff", name, err)
 	for i := 0; err == nil && i < len(pairs); i++ {
 		p := &pairs[i]
 		err = d.entry(ctx, path.Join(name, p.name), append(slices.Clip(tags), p.tag), p.infos[0], p.infos[1])

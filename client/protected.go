@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -38,4 +39,23 @@ func (c *Client) checkNames(ctx context.Context, size uint64, path format.Path) 
 		}
 	}
 	return nil
+}
+
+// oldPath is [device.Config.OldPath]. A name is checked against its tag, so servers cannot make it return another directory.
+func (c *Client) oldPath(ctx context.Context, then *state.Policy, rule *format.Rule) (format.Path, error) {
+	if c.keys.token != nil { // a job knows the way to its directories only by their present tags
+		return nil, nil
+	}
+	name, _, err := c.statByTags(ctx, rule.Path)
+	var at place
+	if err == nil {
+		at, err = c.keys.locate(ctx, then, name)
+	}
+	switch {
+	case errors.Is(err, ErrPermission), errors.Is(err, ErrUntraced), errors.Is(err, ErrNotExist), errors.Is(err, ErrNotDir):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return at.tags, nil
 }

@@ -178,6 +178,9 @@ func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []
 	before := &View{client: w.client, epoch: w.reported}
 	after := &View{client: w.client, epoch: epoch}
 	err := before.Diff(ctx, after, w.path, func(d Difference) error {
+		if d.why == ErrUnprotected {
+			return w.addLinkedFiles(ctx, after, d.Path)
+		}
 		if d.After != nil && !d.After.IsDir() {
 			w.linkedWrites[format.Stamp(d.After.Version)] = true
 		}

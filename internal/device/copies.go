@@ -110,12 +110,17 @@ func (sl *serialLane) outcomeOfSuperseded(p *PendingUpdate, f *signedOp, rule *f
 	return saved, nil
 }
 
-// findLink looks for a flight's link in its chain, which never expires. It
+// findLink looks for a flight's link in its chain, which lasts as long as its rule. It
 // returns a zero outcome if the link is not there.
 func (sl *serialLane) findLink(f *signedOp, rule *format.Rule) (saved SaveResult, err error) {
 	link := f.op.Update.Link
 	links, err := sl.history.linksSince(sl.ctx, rule, link.Length-1)
-	if err != nil {
+	switch {
+	case err == errChainEnded && f.unknown:
+		return saved, ErrOutcomeUnknown
+	case err == errChainEnded:
+		return saved, nil
+	case err != nil:
 		return saved, err
 	}
 	sl.mu.Lock()

@@ -58,6 +58,8 @@ type Config struct {
 	// The lease is released only once onEnd has returned. Nil turns leases off.
 	NewLease   func(*Hold) (value any, onEnd func(lost bool))
 	LeaseBytes int // bounds the cache under leases
+	// OldPath returns the tags that a rule's path had under an earlier policy, or nil if it cannot tell. It may be nil.
+	OldPath func(ctx context.Context, then *state.Policy, rule *format.Rule) (format.Path, error)
 
 	Activity *Activity // is told when slow work advances, unless it is nil
 	Stats    *Stats    // to add to; the default is one of its own

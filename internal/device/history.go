@@ -154,6 +154,8 @@ type TraceStep struct {
 type Scan struct {
 	Epochs   uint64 // the longest stretch to read
 	Progress func() // may be nil
+
+	ShowsUnprotected bool // see ReadRequest
 }
 
 func (s Scan) advance() {
@@ -200,21 +202,25 @@ func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Sc
 	if err != nil {
 		return nil, err
 	}
-	if verify.RevisedBeforeProtection(then, d.KnownPolicy(), path, step.Revisions) {
-		return nil, ErrUnprotected
+	if !scan.ShowsUnprotected {
+		err = d.history.refuseUnprotectedRevisions(ctx, then, path, step)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if scan.advance(); len(step.Revisions) > 0 || step.Last && step.Before.Child != nil {
-		err = d.history.checkStatesOnChain(ctx, step.Policy, path, step.Size, step.UnchangedSince)
+		err = d.history.checkStatesOnChain(ctx, step.Policy, path, scan.ShowsUnprotected, step.Size, step.UnchangedSince)
 	}
 	return step, err
 }
 
 // checkStatesOnChain holds states of a protected directory against its chain, so that they
 // do not rest on vouches. A path that is protected neither under p nor now passes.
-func (hi *history) checkStatesOnChain(ctx context.Context, p *state.Policy, path format.Path, sizes ...uint64) (err error) {
+func (hi *history) checkStatesOnChain(ctx context.Context, p *state.Policy, path format.Path, showsUnprotected bool, sizes ...uint64) (err error) {
 	protected := p.Rule(path).Chain > 0 || verify.ProtectedSince(p, hi.KnownPolicy(), path)
+	stat := []format.Query{{Kind: format.Stat, Path: path}}
 	for i := 0; i < len(sizes) && err == nil && protected; i++ {
-		_, err = hi.readOldState(ctx, ReadRequest{At: sizes[i], Queries: []format.Query{{Kind: format.Stat, Path: path}}})
+		_, err = hi.readOldState(ctx, ReadRequest{At: sizes[i], Queries: stat, ShowsUnprotected: showsUnprotected})
 	}
 	return err
 }
@@ -266,7 +272,7 @@ func (d *Device) Differences(ctx context.Context, at [2]uint64, dir format.Path,
 		return err
 	})
 	if err == nil && after == nil {
-		err = errors.Join(d.history.checkStatesOnChain(ctx, out.Policies[0], dir, at[0]), d.history.checkStatesOnChain(ctx, out.Policies[1], dir, at[1]))
+		err = errors.Join(d.history.checkStatesOnChain(ctx, out.Policies[0], dir, false, at[0]), d.history.checkStatesOnChain(ctx, out.Policies[1], dir, false, at[1]))
 	}
 	return out, err
 }

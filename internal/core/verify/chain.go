@@ -243,6 +243,14 @@ func (c *Client) CheckOldChainState(p *state.Policy, rule *format.Rule, size uin
 	return nil
 }
 
+// CheckEndedChainState is CheckOldChainState for a rule that has been removed, whose chain has no fresh tip to end on.
+func (c *Client) CheckEndedChainState(p *state.Policy, rule *format.Rule, size uint64, then *state.Answer) error {
+	if !signedRoot(p, rule, size, then) {
+		return c.falseState("a protected directory held what none of its writers signed")
+	}
+	return nil
+}
+
 // CheckLinkResult checks the result of an update to a protected directory, which others
 // vouched for, against a fresh read of the links from just before its own.
 func (c *Client) CheckLinkResult(own *format.ChainLink, claimed format.Status, links *state.Answer) error {

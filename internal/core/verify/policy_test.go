@@ -211,7 +211,7 @@ func TestWhatWasThereBeforeProtectionIsRefused(t *testing.T) {
 		{protected, protected, "a/keys/f", of(format.File), false},
 	} {
 		q := format.Query{Path: fx.Path(c.path)}
-		if verify.BeforeProtection(c.then, c.now, &q, &c.found) != c.refused {
+		if verify.BeforeProtection(c.then, c.now, nil, &q, &c.found) != c.refused {
 			t.Errorf("%s, from policy %d to %d, %+v: want refused %v", c.path, c.then.Number, c.now.Number, c.found, c.refused)
 		}
 	}
@@ -234,7 +234,7 @@ func TestAnAmendmentLateInALargeBatchIsPlacedAsAReplayPlacesIt(t *testing.T) {
 func TestARevisionFromBeforeProtectionIsRefusedUnlessItIsARemoval(t *testing.T) {
 	now := fx.Must(team.Policy.Amend(*team.Amendment(team.Policy, alice, fx.Protect("keys", 0))))
 	for child, want := range map[*state.Child]bool{nil: false, {}: true} {
-		if verify.RevisedBeforeProtection(team.Policy, now, fx.Path("keys/a"), []state.Revision{{Child: child}}) != want {
+		if verify.RevisedBeforeProtection(team.Policy, now, nil, fx.Path("keys/a"), []state.Revision{{Child: child}}) != want {
 			t.Errorf("with the entry %v it is not %v", child, want)
 		}
 	}

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A82, A133, A134. Two mounts save files in a protected directory while the administrator removes its rule. A save that is under way then waits
-# for ever, with honest servers and no fault, and so does every later change on that mount, in any directory.
-# Cause: the check of a protected save (internal/device/protected.go) calls linksSince (archive.go), which fails for good once the rule is removed,
-# and a mount tries again without end (patient.go). CONTROL=1: the rule gets other writers instead.
-# Open bug: expected to fail.
+# Two mounts save files in a protected directory while the administrator removes its rule. Every save must end. A82, A133, A134.
+# CONTROL=1: the rule gets other writers instead.
 . "$(dirname "$0")/two.bash"
 mount_as bob; mount_as carol
 py <<'PY'

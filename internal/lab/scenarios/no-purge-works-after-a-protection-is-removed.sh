@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# After one directory's protection is removed, "purge" fails for every file anywhere, for as long as the horizon or a snapshot
-# behind it has that directory protected: a whole retention period, or for good with a snapshot. Breaks B70 and B72.
-# Cause: eachInherited (client/purgeshared.go) walks those states, and tagWalk.read (treewalk.go) passes over only
-# ErrUnprotected, not the refusal of linksSince (internal/device/archive.go). The short retention stands in for 30 days.
-# CONTROL=1 leaves the protection on.
-# Open bug: expected to fail.
+# "purge" works though the horizon, or a snapshot behind it, has a directory whose protection has been removed since. B70 and B72.
+# The short retention stands in for 30 days. CONTROL=1 leaves the protection on.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 && as alice mkdir /keys && as alice rule set /keys --writers alice --protected || exit 2
 echo key | as alice put - /keys/release && as alice snapshot add v1 >/dev/null && echo 0 | as alice put - /tick || exit 2

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# /team is emptied and given its own readers, and later a new /team/keys is protected. From then on nobody can read or restore
-# what a snapshot has in /team/docs, which was never protected and is not now. Breaks B41 and B42; A31 hides only the protected
-# directory's own past. Cause: newlyProtected in internal/core/verify/unprotected.go counts all of a directory whose tags have changed.
+# /team is emptied and given its own readers, and later a new /team/keys is protected. What a snapshot has in /team/docs stays readable. B41 and B42.
 # CONTROL=1 gives /team/keys a rule with no protection.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 echo plan | as alice put - /team/docs/plan && as alice snapshot add v1 >/dev/null && as alice rm -r /team/docs || exit 2

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# Once a directory's protection is removed, as it must be to move or remove that directory, every version that was saved
-# under it is unreadable for good, in snapshots too: cat --at, get -r --at, log, diff, restore and purge all fail, the last
-# ones for any tree around it as well. Nothing warns of that, and protecting it again does not help. Breaks B41, B42, B43 and B45.
-# Cause: history.linksSince in internal/device/archive.go refuses a rule that is Removed.
+# What was saved in a protected directory stays readable once its protection is removed. B41, B42, B43 and B45.
 # CONTROL=1 leaves the protection on.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 as alice mkdir -p /proj/keys && as alice rule set /proj/keys --writers alice --protected || exit 2

@@ -193,7 +193,11 @@ func TestANewcomerIsNotStartedOnRevokedKeys(t *testing.T) {
 
 // Two outsiders put a file of theirs into the past of a protected directory, where
 // a writer who restored it would sign it.
-func TestOutsidersCannotForgeThePastOfAProtectedDirectory(t *testing.T) {
+func TestOutsidersCannotForgeThePastOfAProtectedDirectory(t *testing.T) { forgeProtectedPast(t, false) }
+
+func TestOutsidersCannotForgeThePastOfAnEndedProtection(t *testing.T) { forgeProtectedPast(t, true) }
+
+func forgeProtectedPast(t *testing.T, protectionEnds bool) {
 	t.Parallel()
 	s := newStage(t)
 	const path = "/keys/release.pub"
@@ -229,7 +233,12 @@ func TestOutsidersCannotForgeThePastOfAProtectedDirectory(t *testing.T) {
 		}
 	})
 
-	for size, want := range map[uint64]error{before: client.ErrUnprotected, after: client.ErrTampering} {
+	wanted := map[uint64]error{before: client.ErrUnprotected, after: client.ErrTampering}
+	if protectionEnds {
+		s.as("founder", func(c *client.Client) { s.ok(c.RemoveRule(s.ctx, "/keys")) })
+		delete(wanted, before)
+	}
+	for size, want := range wanted {
 		s.as("founder", func(c *client.Client) {
 			view, err := c.ViewAt(s.ctx, size)
 			if err == nil {

@@ -1,0 +1,14 @@
+# A protection hid its neighbours
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent test of snapshots.
+
+**How it showed.** After a directory became protected, `diff` and `restore` failed for every tree around it. If a directory above had got its own readers, all of that one's past was refused.
+
+**Cause.** A diff failed as a whole on `ErrUnprotected`. And the verifier has no keys, so it could not tell which old tags were the protected directory's, and hid them all.
+
+**Fix.** A diff reports the hidden directory as unreadable, and goes on. When the verifier would hide too much, the device asks the client for the path's old tags: it reads the names, which are checked against
+their tags, and encrypts them with the old keys. That costs two reads, and only in this case. A job, or a device that lacks those keys, still hides all of the outer directory.
+
+**Tests.** `TestADiffGoesOnPastWhatAProtectionHides`, `TestAProtectionUnderNewKeysHidesOnlyItsOwnPast`, and the scenarios `protecting-a-subdirectory-hides-its-neighbours-past` and `protecting-a-directory-blocks-restore-around-it`.
