@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A subdirectory is emptied and protected after a snapshot. "diff" and "restore" of any tree around it, / included, then fail
-# before they do anything, so ordinary files beside it are neither listed nor brought back. "get -r" leaves out only that
-# directory. Breaks B45; A31 hides only that directory's past. Cause: differ.checkProtected in client/diff.go fails the whole
-# diff, where a directory without keys is only marked as Unreadable.
+# A subdirectory is emptied and protected after a snapshot. "diff" and "restore" of a tree around it leave out only that directory. B45 and A31.
 # CONTROL=1 gives the subdirectory a rule with no protection.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 echo key | as alice put - /proj/keys/release && echo code | as alice put - /proj/app/main.go && as alice snapshot add v1 >/dev/null || exit 2

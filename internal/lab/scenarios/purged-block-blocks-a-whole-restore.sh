@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A snapshot has a longer file whose first block is a purged version. Restoring its directory then restores
-# nothing, not even the unrelated files, and does not say "purged". Promises B71 and B45.
-# Cause: restorer.leavesOut in client/restore.go looks only at the root, so the nodes void the whole batch (frontend's missingBelow).
-# CONTROL=1 makes the second file a plain copy, which is left out with the right words.
-# Open bug: expected to fail.
+# A snapshot has a longer file whose first block is a purged version. Restoring its directory restores the other files, and says "purged". B71 and B45.
+# CONTROL=1 makes the second file a plain copy.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 yes secret | head -c 4M >$T/leak; cp $T/leak $T/longer

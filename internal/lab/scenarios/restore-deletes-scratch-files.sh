@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# `restore` of a directory deletes the scratch files that were made or renamed in it since, and overwrites one
-# whose older version was not scratch. It exits with 0. Scratch files have no history, so they cannot be restored,
-# and their blocks are freed. Promise B57, and docs/history.md: "restore leaves scratch files as they are now".
-# Cause: restorer.revert in client/restore.go asks only whether the OLD entry (d.After) is scratch, never the present one.
+# `restore` of a directory leaves alone the scratch files that were made, renamed or written in it since. B57.
 # CONTROL=1 leaves the restore out.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 echo code | as bob put - /p/src && echo older | as bob put - /p/tmp/replaced || exit 2

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A directory of mode 700 is removed, and a file in it is restored. The directory comes back with mode 755, so after "get -r"
-# any account on that machine can read the file. Breaks B46, for modes. Cause: restorer.run in client/restore.go makes missing
-# parents with default attributes, and not with those that they had in the view.
+# A directory of mode 700 is removed, and a file in it is restored. The directory comes back with its own mode. B46.
 # CONTROL=1 removes only the file.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 && mkdir -m 700 $T/secrets && echo key > $T/secrets/key && chmod 644 $T/secrets/key || exit 2
 as alice put -r $T/secrets /app/secrets && as alice snapshot add v1 >/dev/null || exit 2

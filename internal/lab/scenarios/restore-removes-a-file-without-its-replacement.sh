@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A restore of two files, one hard-linked and one in a protected directory, is refused by a quota. It has removed the first
-# all the same, so that name now has neither version. Breaks B68 (a refused update changes nothing) and B45 (only a large
-# restore is not atomic). Cause: restorer.revert in client/restore.go queues a removal and a write, and restorer.save halves
-# the batch between them.
+# A restore of two files, one hard-linked and one in a protected directory, is refused by a quota. It has removed neither. B68 and B45.
 # CONTROL=1 gives the second directory a rule with no protection.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 go build -o $T/helper "$(dirname "$0")/programs/link/main.go" && "$FG" dev up $C >/dev/null 2>&1 && as alice mkdir -p /proj/keys || exit 2
 as alice rule set /proj/keys --writers alice $([ -n "${CONTROL:-}" ] || echo --protected) || exit 2

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A folder that fills over half of a quota is renamed, and "restore" is asked to undo that. It fails with "quota exceeded"
-# on every run, though both the present and the restored tree fit, and it leaves a part of a second copy that uses up the quota.
-# Breaks A173 ("can be repeated if it stops") and B45. Cause: restorer.run in client/restore.go makes the changes in the
-# order of their names, in batches of 256, so it adds /proj/app before it removes /proj/old.
+# A folder that fills over half of a quota is renamed. "restore" undoes that, since its result fits. A173 and B45.
 # CONTROL=1 renames the folder to a name that sorts first.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mkdir -p $T/proj/app; for f in $(seq 600); do printf '%01000d' $f > $T/proj/app/f$f; done

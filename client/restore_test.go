@@ -1,0 +1,110 @@
+package client_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func (u user) makeScratch(dir string) {
+	u.t.Helper()
+	u.ok(u.SetRule(u.ctx, client.Rule{Path: dir, Writers: who(client.Everyone), Scratch: true}))
+}
+
+// fillPastABatch writes more files than one update of a restore holds.
+func (u user) fillPastABatch(dir string, size int) {
+	u.t.Helper()
+	changes := []client.Change{client.EnsureDir(dir, none)}
+	for i := range 300 {
+		changes = append(changes, u.file(fmt.Sprint(dir, "/", i), strings.Repeat("x", size)))
+	}
+	u.apply(changes...)
+}
+
+func TestRestoreKeepsScratchFilesWithTheirDirectories(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/tmp", none), alice.file("/tmp/f", "old"))
+	first := alice.stat("/tmp/f")
+	old := alice.keepSnapshot("old")
+	alice.apply(client.Mkdir("/tmp/a", none), client.Mkdir("/tmp/b", none), alice.file("/tmp/a/plain", "1"), alice.file("/tmp/b/plain", "2"))
+	alice.makeScratch("/tmp")
+	alice.apply(client.Mkdir("/tmp/a/deep", none), alice.file("/tmp/a/deep/s", "scratch"), alice.file("/tmp/f", "new"))
+	alice.ok(old.Restore(alice.ctx, "/", nil))
+	alice.is(old.Restore(alice.ctx, "/tmp/f", nil), client.ErrExist)
+	alice.is(alice.RestoreVersion(alice.ctx, "/tmp/f", first), client.ErrExist)
+	alice.lists("/tmp", "a", "f")
+	alice.lists("/tmp/a", "deep")
+	alice.reads("/tmp/a/deep/s", "scratch")
+	alice.reads("/tmp/f", "new")
+}
+
+func TestRestoreKeepsAScratchFileThatIsWrittenMeanwhile(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.fillPastABatch("/a", 1)
+	alice.apply(client.Mkdir("/tmp", none), alice.file("/tmp/changed", "old"), alice.file("/tmp/removed", "old"))
+	old := alice.keepSnapshot("old")
+	alice.apply(client.RemoveAll("/a"), alice.file("/tmp/changed", "newer"), client.Remove("/tmp/removed"), client.Mkdir("/tmp/added", none))
+	alice.makeScratch("/tmp")
+	names := []string{"/tmp/changed", "/tmp/removed", "/tmp/added/f"}
+	isWritten := false
+	alice.ok(old.Restore(alice.ctx, "/", func(changes int) {
+		if changes > 0 && !isWritten {
+			isWritten = true
+			bob.apply(bob.file(names[0], "scratch"), bob.file(names[1], "scratch"), bob.file(names[2], "scratch"))
+		}
+	}))
+	for _, name := range names {
+		alice.reads(name, "scratch")
+	}
+	alice.reads("/a/299", "x")
+}
+
+func TestRestoreMakesRoomOnlyIfItsResultFits(t *testing.T) {
+	for _, subject := range []string{"/p", "alice"} {
+		t.Run(subject, func(t *testing.T) {
+			_, alice, _ := start(t, 1)
+			alice.apply(client.Mkdir("/p", none))
+			alice.fillPastABatch("/p/b", 100)
+			alice.fillPastABatch("/p/c", 1)
+			old := alice.keepSnapshot("old")
+			alice.apply(client.Rename("/p/b", "/p/a"))
+			alice.fillPastABatch("/p/a", 50)
+			alice.fillPastABatch("/p/c", 40)
+			limit := func(bytes int64) {
+				alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: bytes}, subject))
+			}
+			limit(300*101 - 1)
+			alice.is(old.Restore(alice.ctx, "/p", nil), client.ErrOverQuota)
+			alice.reads("/p/a/0", strings.Repeat("x", 50))
+			limit(300 * 101)
+			alice.ok(old.Restore(alice.ctx, "/p", nil))
+			alice.lists("/p", "b", "c")
+			alice.reads("/p/c/0", "x")
+		})
+	}
+}
+
+func TestRestoreGoesOnPastADirectoryThatItCannotRemove(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(alice.file("/main.go", "code"))
+	old := alice.keepSnapshot("old")
+	alice.apply(client.Rename("/main.go", "/moved"), client.Mkdir("/keys", none))
+	alice.protectFor("/keys", "alice")
+	alice.apply(alice.file("/keys/k", "key"))
+	alice.is(old.Restore(alice.ctx, "/", nil), client.ErrPinned)
+	alice.lists("/", "keys", "main.go")
+	alice.reads("/keys/k", "key")
+}
+
+func TestRestoreKeepsAMovedFileWhoseOldVersionIsPurged(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/a", none), alice.file("/a/env", "secret"))
+	old := alice.keepSnapshot("old")
+	alice.apply(alice.file("/a/env", "clean"), client.Rename("/a", "/b"), alice.file("/added", "x"))
+	alice.ok(alice.Purge(alice.ctx, alice.planPurge("/a/env", []int64{6}, "/b/env")))
+	alice.is(old.Restore(alice.ctx, "/", nil), client.ErrPurged)
+	alice.lists("/", "a", "b")
+	alice.reads("/b/env", "clean")
+}

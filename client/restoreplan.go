@@ -1,0 +1,268 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"math"
+	"path"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// A restorePlan leads from one present state to the view's.
+type restorePlan struct {
+	*restore
+	now *View
+
+	parents  []restoreStep // missing directories above the path, without their entries
+	steps    []restoreStep
+	removals []restoreStep
+
+	omitted      map[string]error
+	omittedFiles map[uint64]bool
+	// lacksSome says that something is left out which another device, or a later call, may restore.
+	lacksSome bool
+}
+
+func (r *restore) plan(ctx context.Context) (*restorePlan, error) {
+	now, err := r.view.client.ViewOf(ctx, r.name)
+	if err != nil {
+		return nil, err
+	}
+	now.standIns = true
+	old, err := r.view.Stat(ctx, r.name)
+	if err != nil {
+		return nil, err
+	}
+	if old.Scratch {
+		return nil, errScratch
+	}
+	if r.policy, err = r.view.policy(ctx); err != nil {
+		return nil, err
+	}
+	p := &restorePlan{restore: r, now: now, omitted: map[string]error{}, omittedFiles: map[uint64]bool{}}
+	steps, err := p.differences(ctx)
+	for i := 0; err == nil && i < len(steps); i++ {
+		_, err = p.add(ctx, steps[i])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, p.addParents(ctx)
+}
+
+// differences returns a step for each. A removal and an addition that share a name or a tag are one step.
+func (p *restorePlan) differences(ctx context.Context) (steps []restoreStep, _ error) {
+	type place struct {
+		path string
+		tag  format.Tag
+	}
+	removals := map[place]int{}
+	err := p.now.Diff(ctx, p.view, p.name, func(d Difference) error {
+		p.progress(0)
+		if d.Unreadable {
+			p.omit(d.Path, d.why)
+			return nil
+		}
+		for _, at := range []place{{path: d.Path}, {path.Dir(d.Path), d.tag}} {
+			if i, isFreed := removals[at]; isFreed && d.Before == nil && steps[i].after == nil {
+				steps[i].path, steps[i].after, steps[i].isUnrelated = d.Path, d.After, true
+				return nil
+			}
+			if d.After == nil {
+				removals[at] = len(steps)
+			}
+		}
+		steps = append(steps, restoreStep{path: d.Path, from: d.Path, before: d.Before, after: d.After})
+		return nil
+	})
+	return steps, err
+}
+
+func (p *restorePlan) addParents(ctx context.Context) error {
+	for dir := path.Dir(path.Clean(p.name)); dir != "/" && len(p.steps) > 0; dir = path.Dir(dir) {
+		if _, err := p.now.Stat(ctx, dir); !errors.Is(err, ErrNotExist) {
+			return nil // the update meets any other trouble too
+		}
+		old, err := p.view.Stat(ctx, dir)
+		if err != nil {
+			return err
+		}
+		p.parents = slices.Insert(p.parents, 0, restoreStep{path: dir, after: &old})
+	}
+	return nil
+}
+
+// add plans as much of a step as can be done, and reports whether that is all.
+func (p *restorePlan) add(ctx context.Context, s restoreStep) (isWhole bool, _ error) {
+	isScratch := s.before != nil && s.before.Scratch
+	switch {
+	case isScratch && s.path == path.Clean(p.name):
+		return false, errPresentScratch
+	case isScratch && s.addsTree():
+		p.omit(s.path, errPresentScratch)
+		return false, nil
+	case isScratch, s.after != nil && p.leavesOut(s.path, s.after):
+		return false, nil
+	case s.removesTree():
+		at, err := p.view.client.locate(ctx, s.from)
+		if err != nil {
+			return false, err
+		}
+		policy := p.view.client.device.KnownPolicy()
+		isPinned, mayHoldScratch := policy.Immovable(at.tags), policy.Rule(at.tags).Scratch
+		switch {
+		case (isPinned || mayHoldScratch) && s.addsTree() && s.from == s.path:
+			s.isUnrelated = false
+			if !alike(s.before, s.after) {
+				p.steps = append(p.steps, s)
+			}
+			return p.addEntries(ctx, s.path, p.now, p.view)
+		case isPinned:
+			p.omit(s.from, ErrPinned)
+			return false, nil
+		case mayHoldScratch:
+			return p.addEmptying(ctx, s)
+		}
+	}
+	if s.after == nil {
+		p.removals = append(p.removals, s)
+	} else {
+		p.steps = append(p.steps, s)
+	}
+	return true, nil
+}
+
+// addEmptying removes a directory one entry at a time, and keeps it if any of them stays.
+func (p *restorePlan) addEmptying(ctx context.Context, s restoreStep) (isWhole bool, err error) {
+	isWhole, err = p.addEntries(ctx, s.from, p.now)
+	if isWhole {
+		p.removals = append(p.removals, s)
+	} else if s.after != nil {
+		p.omit(s.path, errPresentScratch)
+	}
+	return isWhole, err
+}
+
+// addEntries plans a step for each name that a directory has in some of the two views.
+func (p *restorePlan) addEntries(ctx context.Context, dir string, views ...*View) (isWhole bool, _ error) {
+	steps := map[string]restoreStep{}
+	for _, view := range views {
+		_, entries, err := view.ReadDir(ctx, dir)
+		if err != nil {
+			return false, p.omitIfUnreadable(dir, err)
+		}
+		for i := range entries {
+			name := path.Join(dir, entries[i].Name)
+			s := restoreStep{path: name, from: name, before: &entries[i], isUnrelated: true}
+			if view != p.now {
+				s.before, s.after = steps[name].before, &entries[i]
+			}
+			steps[name] = s
+		}
+	}
+	p.progress(0)
+	isWhole = true
+	for _, name := range slices.Sorted(maps.Keys(steps)) {
+		isDone, err := p.add(ctx, steps[name])
+		if err != nil {
+			return false, err
+		}
+		isWhole = isWhole && isDone
+	}
+	return isWhole, nil
+}
+
+// leavesOut reports whether an entry of the view cannot be restored, and notes it unless that was to be expected.
+func (p *restorePlan) leavesOut(name string, info *Info) bool {
+	switch {
+	case info.Scratch:
+	case isImpossible(info):
+		p.omit(name, because(ErrInvalid, "no symlink can have its target"))
+	case p.view.client.isPurged(info.ref.Root):
+		p.omit(name, ErrPurged)
+	case p.unusable[info.ref.Root] != nil:
+		p.omit(name, p.unusable[info.ref.Root])
+	default:
+		return false
+	}
+	p.omittedFiles[info.ID] = true
+	return true
+}
+
+// isImpossible reports whether an entry is a symlink whose target this client would refuse to save.
+func isImpossible(info *Info) bool {
+	link := Symlink(info.Name, info.Target, Attr{})
+	return info.Mode.Type() == fs.ModeSymlink && link.check() != nil
+}
+
+func (p *restorePlan) omit(name string, why error) {
+	p.omitted[name] = why
+	p.lacksSome = p.lacksSome || why == errNotReader || why == errNotStored
+}
+
+// omitIfUnreadable returns the error of a listing, unless it concerns only that directory.
+func (p *restorePlan) omitIfUnreadable(dir string, err error) error {
+	for _, why := range []error{errNotReader, ErrUnprotected} {
+		if errors.Is(err, why) {
+			p.omit(dir, why)
+			return nil
+		}
+	}
+	return err
+}
+
+// spares reports whether a removal is left undone, since it could take the only present copy of what was left out.
+func (p *restorePlan) spares(ctx context.Context, s restoreStep) (isSpared bool, err error) {
+	if s.after != nil {
+		return false, nil
+	}
+	isSpared = p.lacksSome || p.omittedFiles[s.before.ID]
+	if isSpared || !s.before.IsDir() || len(p.omitted) == 0 {
+		return isSpared, nil
+	}
+	at, err := p.view.client.locate(ctx, s.from)
+	if err != nil {
+		return false, err
+	}
+	err = p.now.walkTags(ctx, at.tags, func(_ format.Path, child *state.Child) bool {
+		isSpared = isSpared || p.omittedFiles[uint64(child.Entry.ID)]
+		return !isSpared
+	})
+	return isSpared, err
+}
+
+func (p *restorePlan) omissions() error {
+	if len(p.omitted) == 0 {
+		return nil
+	}
+	first := slices.Min(slices.Collect(maps.Keys(p.omitted)))
+	why, unremoved := p.omitted[first], ""
+	if p.lacksSome && len(p.removals) > 0 && !p.freesFirst {
+		unremoved = ", and what has been added since is still there"
+	}
+	return fail("restore", first, because(why, "%v; all but %d entries were restored%s", why, len(p.omitted), unremoved))
+}
+
+// inOrder returns the steps as they are to be saved.
+func (p *restorePlan) inOrder() []restoreStep {
+	if !p.freesFirst {
+		return slices.Concat(p.steps, p.removals)
+	}
+	growth := func(s restoreStep) int64 {
+		switch {
+		case s.removesTree():
+			return math.MinInt64
+		case s.before == nil, s.addsTree():
+			return math.MaxInt64
+		}
+		return s.after.Size - s.before.Size
+	}
+	slices.SortStableFunc(p.steps, func(a, b restoreStep) int { return cmp.Compare(growth(a), growth(b)) })
+	return slices.Concat(p.removals, p.steps)
+}

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device"
+)
+
+// A quotaChange is what a restore would do to the usage of one quota.
+type quotaChange struct {
+	come      state.UsageCount
+	gone      format.Usage
+	namesGone map[format.Stamp]int
+}
+
+// remove counts one name. A file's bytes go with its last.
+func (q *quotaChange) remove(e *format.Entry) {
+	q.gone.Files = q.gone.Files.Plus(format.AmountOf(1))
+	if e.Names > 0 {
+		q.namesGone[e.ID]++
+	}
+	if q.namesGone[e.ID] == int(e.Names) {
+		q.gone.Bytes = q.gone.Bytes.Plus(format.AmountOf(e.Content.Size))
+	}
+}
+
+// A quotaForecast adds up a restore's steps as apply would.
+type quotaForecast struct {
+	*restorePlan
+	present  *state.Policy
+	restorer format.UserID
+	changes  map[format.QuotaID]*quotaChange
+}
+
+// fitsQuotas reports whether every quota would allow the plan's result.
+func (p *restorePlan) fitsQuotas(ctx context.Context) (bool, error) {
+	policy, me, err := p.view.client.device.Policy(ctx)
+	if err != nil {
+		return false, err
+	}
+	top, err := p.view.client.locate(ctx, p.name)
+	if err != nil {
+		return false, err
+	}
+	f := &quotaForecast{p, policy, policy.Devices[me].User, map[format.QuotaID]*quotaChange{}}
+	for range p.parents {
+		for _, q := range f.counting(top.tags, f.restorer) {
+			q.come.Add(&format.Entry{Kind: format.Dir})
+		}
+	}
+	for _, s := range p.inOrder() {
+		if err := f.addStep(ctx, s); err != nil {
+			return false, err
+		}
+		p.progress(0)
+	}
+	ids := slices.Sorted(maps.Keys(f.changes))
+	counters, _, err := p.now.quotaCounters(ctx, top.tags, ids)
+	if err != nil {
+		return false, err
+	}
+	for i, id := range ids {
+		if q := &policy.Quotas[id]; q.Base != nil && wouldExceed(q, q.Base.Plus(counters[i]), f.changes[id]) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+func wouldExceed(q *format.Quota, used format.Usage, change *quotaChange) bool {
+	growth := change.come.Minus(change.gone)
+	used = used.Plus(growth)
+	return q.MaxBytes > 0 && growth.Bytes.Exceeds(0) && used.Bytes.Exceeds(q.MaxBytes) ||
+		q.MaxFiles > 0 && growth.Files.Exceeds(0) && used.Files.Exceeds(q.MaxFiles)
+}
+
+// counting returns the changes of the quotas that count a user's entry in a directory.
+func (f *quotaForecast) counting(dir format.Path, creator format.UserID) (changes []*quotaChange) {
+	ids := f.present.QuotasOver(dir)
+	if q := f.present.QuotaLike(&format.Quota{OfUser: true, User: creator}); q != nil {
+		ids = append(ids, q.ID)
+	}
+	for _, id := range ids {
+		if f.changes[id] == nil {
+			f.changes[id] = &quotaChange{namesGone: map[format.Stamp]int{}}
+		}
+		changes = append(changes, f.changes[id])
+	}
+	return changes
+}
+
+func (f *quotaForecast) addStep(ctx context.Context, s restoreStep) error {
+	if isSpared, err := f.spares(ctx, s); isSpared || err != nil || s.keepsEntry() && s.after.IsDir() {
+		return err
+	}
+	at, err := f.view.client.locate(ctx, s.from)
+	if err != nil {
+		return err
+	}
+	dir := at.tags[:len(at.tags)-1] // no tree that comes or goes has a quota inside
+	owner := f.restorer
+	if s.before != nil {
+		err = f.now.eachEntryFrom(ctx, s.from, func(e *format.Entry) {
+			creator, _ := f.present.Creator(e)
+			if s.keepsEntry() {
+				owner = creator
+			}
+			for _, q := range f.counting(dir, creator) {
+				q.remove(e)
+			}
+		})
+	}
+	if err != nil || s.after == nil {
+		return err
+	}
+	quotas := f.counting(dir, owner)
+	return f.view.eachEntryFrom(ctx, s.path, func(e *format.Entry) {
+		for i := 0; i < len(quotas) && !e.Content.Scratch; i++ {
+			quotas[i].come.Add(e)
+		}
+	})
+}
+
+// eachEntryFrom visits the entry at a path, and all below it.
+func (v *View) eachEntryFrom(ctx context.Context, name string, visit func(*format.Entry)) error {
+	top, err := v.query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{})
+	if err != nil {
+		return err
+	}
+	if visit(&top.Entry); top.Entry.Kind != format.Dir {
+		return nil
+	}
+	return v.walkTags(ctx, top.tags, func(_ format.Path, child *state.Child) bool {
+		visit(&child.Entry)
+		return true
+	})
+}

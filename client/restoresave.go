@@ -1,0 +1,198 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/content"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+)
+
+const restoreBatch = 256
+
+// A restoreGroup is the changes of one entry, which are never saved apart.
+type restoreGroup struct {
+	restoreStep
+	together []Change
+}
+
+// A restoreSaver saves a plan in batches.
+type restoreSaver struct {
+	*restorePlan
+	isDryRun    bool
+	queue       []restoreGroup
+	queuedNames map[uint64]string // like firstNames, saved or not
+}
+
+func (p *restorePlan) carryOut(ctx context.Context, isDryRun bool) error {
+	r := &restoreSaver{restorePlan: p, isDryRun: isDryRun, queuedNames: map[uint64]string{}}
+	for _, s := range p.parents {
+		r.queue = append(r.queue, restoreGroup{s, []Change{Recreate(s.path, *s.after)}})
+	}
+	for _, s := range p.inOrder() {
+		isSpared, err := p.spares(ctx, s)
+		if err == nil && !isSpared {
+			err = r.enqueue(ctx, s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.flush(ctx)
+}
+
+func (r *restoreSaver) enqueue(ctx context.Context, s restoreStep) error {
+	c := r.view.client
+	var create Change
+	if s.after != nil {
+		if err := c.checkExposure(ctx, r.policy, s.path, s.path); err != nil {
+			return fail("restore", s.path, err)
+		}
+		create = r.relink(s.path, s.after)
+	}
+	changes, err := s.changes(ctx, c, create)
+	if err != nil {
+		return fail("restore", s.path, err)
+	}
+	if r.queue = append(r.queue, restoreGroup{s, changes}); len(r.queue) >= restoreBatch {
+		err = r.flush(ctx)
+	}
+	if err != nil || !s.addsTree() {
+		return err
+	}
+	for child, err := range r.view.List(ctx, s.path) {
+		if err != nil {
+			return r.omitIfUnreadable(s.path, err)
+		}
+		name := path.Join(s.path, child.Name)
+		if r.leavesOut(name, &child) {
+			continue
+		}
+		if err := r.enqueue(ctx, restoreStep{path: name, from: name, after: &child}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// relink is Recreate, but links a name to its file if that has been restored already.
+func (r *restoreSaver) relink(name string, info *Info) Change {
+	if !info.IsLinked() {
+		return Recreate(name, *info)
+	}
+	if first := cmp.Or(r.queuedNames[info.ID], r.firstNames[info.ID]); first != "" && first != name {
+		return Link(first, name)
+	}
+	r.queuedNames[info.ID] = name
+	return Recreate(name, *info)
+}
+
+func (r *restoreSaver) flush(ctx context.Context) error {
+	batch := r.queue
+	r.queue = nil
+	if r.isDryRun || len(batch) == 0 {
+		r.progress(0)
+		return nil
+	}
+	return r.save(ctx, batch)
+}
+
+// save splits a batch that reaches into a protected directory and out of it, or
+// that is too much work for one update.
+func (r *restoreSaver) save(ctx context.Context, batch []restoreGroup) error {
+	var changes []Change
+	for _, g := range batch {
+		changes = append(changes, g.together...)
+	}
+	_, err := r.view.client.Apply(ctx, changes...)
+	mustSplit := errors.Is(err, ErrCrossZone) || errors.Is(err, ErrTooLarge)
+	switch half := len(batch) / 2; {
+	case mustSplit && half > 0:
+		if err := r.save(ctx, batch[:half]); err != nil {
+			return err
+		}
+		return r.save(ctx, batch[half:])
+	case mustSplit:
+		err = r.saveOtherwise(ctx, batch[0], err)
+	case isVoid(err):
+		err = r.afterVoid(ctx, batch, err)
+	}
+	if err != nil {
+		return err
+	}
+	for _, g := range batch {
+		if g.after != nil && r.queuedNames[g.after.ID] == g.path {
+			r.firstNames[g.after.ID] = g.path
+		}
+	}
+	r.progress(len(changes))
+	return nil
+}
+
+// saveOtherwise follows the refusal of a single entry. It copies what cannot be linked, and empties a tree that is too large to remove.
+func (r *restoreSaver) saveOtherwise(ctx context.Context, g restoreGroup, refusal error) error {
+	c := r.view.client
+	changes := slices.Clone(g.together)
+	switch last := &changes[len(changes)-1]; {
+	case errors.Is(refusal, ErrCrossZone) && last.plain.Action == format.HardLink:
+		*last = Recreate(g.path, *g.after)
+	case errors.Is(refusal, ErrTooLarge) && changes[0].plain.Action == format.RemoveTree && g.before.IsDir():
+		if err := c.removeEntries(ctx, nil, g.from); err != nil {
+			return err
+		}
+	default:
+		return refusal
+	}
+	_, err := c.Apply(ctx, changes...)
+	return err
+}
+
+// afterVoid has the next pass leave out the contents for which the nodes have made an update void.
+func (r *restoreSaver) afterVoid(ctx context.Context, batch []restoreGroup, void error) error {
+	for _, g := range batch {
+		if g.after == nil {
+			continue
+		}
+		why, err := r.view.client.whyUnusable(ctx, g.after.ref)
+		if err != nil {
+			return err
+		}
+		if r.progress(0); why != nil {
+			r.unusable[g.after.ref.Root] = why
+			void = errRestoreAgain
+		}
+	}
+	return void
+}
+
+// isVoid reports whether the nodes would not take an update, and gave no reason.
+func isVoid(err error) bool { return errors.Is(err, ErrNotSaved) && !errors.Is(err, ErrNoSpace) }
+
+var errNotStored = because(ErrNotSaved, "the servers do not have all of its contents")
+
+// whyUnusable says why no save can name some contents, or returns nil if it finds no reason.
+func (c *Client) whyUnusable(ctx context.Context, ref content.Ref) (why, _ error) {
+	if ref.Levels == 0 {
+		return nil, nil
+	}
+	err := c.eachBlock(ctx, ref.Root, ref.Levels, func(block format.Hash) {
+		if c.isPurged(block) {
+			why = ErrPurged
+		}
+	})
+	isStored := false
+	if why == nil && err == nil {
+		isStored, err = c.OpenInfo(Info{ref: ref}).Stored(ctx)
+	}
+	switch {
+	case why != nil || isStored:
+		return why, nil
+	case err == nil, errors.Is(err, blockrpc.ErrMissing):
+		return errNotStored, nil
+	}
+	return nil, err
+}

@@ -1,0 +1,17 @@
+# A restore removed too early, or too late
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent test of quotas.
+
+**How it showed.** A restore that a quota refused had removed a file and put nothing in its place. Another, whose result fitted, was refused on every run.
+
+**Cause.** Changes went in the order of their names, and a batch was halved anywhere, even between a removal and its replacement.
+
+**Fix.** An entry and its replacement are one group, which is never split. Plain removals go last. Removing first would always fit, but a refusal would then leave neither tree.
+So only after a quota's refusal does the restore add up what is left to do, as apply would. If that fits, it frees room first. If not, it fails with nothing removed.
+
+**What is left.** If others fill the quota or the servers fail after that, the removed entries are only in the history until the restore is run again.
+A directory that is too large for one update, and gives way to a file, is emptied first.
+
+**Tests.** `restore-removes-a-file-without-its-replacement`, `restore-under-a-quota-never-succeeds`, `TestRestoreMakesRoomOnlyIfItsResultFits`.
