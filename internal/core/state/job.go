@@ -26,7 +26,8 @@ func (t *tenancy) Code(c *codec.Coder) {
 	codec.Uint(c, &t.incarnation)
 }
 
-func tenancyTag(slot format.DeviceID) format.Tag { return recordTag('j', uint32(slot), 0) }
+// TenancyTag names a slot's record in the registry. Its value starts with the slot's counter.
+func TenancyTag(slot format.DeviceID) format.Tag { return recordTag('j', uint32(slot), 0) }
 
 // Counter returns that of the latest structure of a device, or in a job's slot.
 func (s *State) Counter(w *merkle.Walk, d format.DeviceID) uint32 {
@@ -34,14 +35,14 @@ func (s *State) Counter(w *merkle.Walk, d format.DeviceID) uint32 {
 		return s.Vector.At(d.Slot())
 	}
 	var t tenancy
-	s.record(w, tenancyTag(d), &t)
+	s.record(w, TenancyTag(d), &t)
 	return t.counter
 }
 
 // Tenant returns the hash of the credential that last signed in a slot, or zeros.
 func (s *State) Tenant(w *merkle.Walk, slot format.DeviceID) format.Hash {
 	var t tenancy
-	s.record(w, tenancyTag(slot), &t)
+	s.record(w, TenancyTag(slot), &t)
 	return t.job
 }
 
@@ -52,7 +53,7 @@ func (e *EpochBuilder) applyJob(s *format.Structure, h format.Hash, void bool) (
 	}
 	record := e.Device(e.walk, s.Device)
 	var last tenancy
-	e.record(e.walk, tenancyTag(s.Device), &last)
+	e.record(e.walk, TenancyTag(s.Device), &last)
 	if !isNext(s, last.counter, record) {
 		return format.Result{}, ErrNotNext
 	}
@@ -76,7 +77,7 @@ func (e *EpochBuilder) applyJob(s *format.Structure, h format.Hash, void bool) (
 	if e.tooEarly {
 		return format.Result{}, ErrTooEarly
 	}
-	e.setRecord(e.walk, tenancyTag(s.Device), &next)
+	e.setRecord(e.walk, TenancyTag(s.Device), &next)
 	e.count(s, h, &record, result)
 	return result, nil
 }

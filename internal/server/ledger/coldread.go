@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/cold"
 )
 
@@ -160,9 +161,8 @@ func (l *Ledger) coldEpochOf(place format.Stamp) (uint64, error) {
 		return 0, pebble.ErrNotFound
 	}
 	isSure := false // that the counter was reached in cold history
-	c, err := h.Last(numberedKey(vectorDir, uint32(place.Device().Slot())), from, func(c cold.Change) bool {
-		before, _ := binary.Uvarint(c.Before)
-		isEarly := uint32(before) < place.Counter()
+	c, err := h.Last(counterKey(place.Device()), from, func(c cold.Change) bool {
+		isEarly := counterBefore(place.Device(), c) < place.Counter()
 		isSure = isSure || !isEarly
 		return isEarly
 	})
@@ -177,6 +177,24 @@ func (l *Ledger) coldEpochOf(place format.Stamp) (uint64, error) {
 		return 0, pebble.ErrNotFound
 	}
 	return c.Epoch, err
+}
+
+// counterKey returns where the undo log has a counter's changes: in the vector for a device, and in the registry for a job's slot.
+func counterKey(d format.DeviceID) cold.Key {
+	if d.IsJob() {
+		return cold.Key{Dir: registryDir, Tag: state.TenancyTag(d)}
+	}
+	return numberedKey(vectorDir, uint32(d.Slot()))
+}
+
+// counterBefore returns the counter that a change at counterKey replaced.
+func counterBefore(d format.DeviceID, c cold.Change) uint32 {
+	value := c.Before
+	if d.IsJob() && len(value) > 0 {
+		value = value[1:] // the leaf's kind; a tenancy starts with its counter
+	}
+	counter, _ := binary.Uvarint(value)
+	return uint32(counter)
 }
 
 // lastColdRemoval is lastRemoval for the same.
