@@ -31,7 +31,7 @@ for user in u3 u4; do
   [ "$PEOPLE" = idle ] || as u1 listener add $user "$address"
   as $user ls / >/dev/null
 done
-token=$(as u2 token create --ttl 1d /out)
+token=$(as u2 token create --shared-keys --ttl 1d /out)
 
 # cpu PID... prints the seconds that the processes have used.
 cpu() { for pid; do cat "/proc/$pid/stat"; done | awk -v hz="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { printf "%.0f", ticks / hz }'; }

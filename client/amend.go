@@ -174,7 +174,9 @@ func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft
 		switch {
 		case err == errNoChange:
 			// The same change may have been made a moment ago, by a call that had no time to wait.
-			err = c.device.OutlastKeys(ctx)
+			if err = c.device.OutlastKeys(ctx); err == nil {
+				c.finishKeyChange(ctx)
+			}
 		case err == nil && (status == format.Conflict || status == format.StaleLink):
 			continue
 		case err == nil:
@@ -197,7 +199,8 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 	}
 	revokes := false
 	interim := false
-	hasKeys := false
+	debt := &debtNote{keys: c.keys}
+	defer debt.end()
 	var later []format.Grant
 	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) {
 		draft, rest, err := c.prepare(ctx, p, me, func(d *draft) error {
@@ -207,13 +210,16 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 		})
 		later = rest
 		revokes = err == nil && takesAccess(draft.Edits, p)
-		hasKeys = err == nil && len(draft.Edits.Keys) > 0
+		if err == nil && (revokes || mayOweTokenKeys(draft.Edits, p)) {
+			err = debt.begin()
+		}
 		return draft, err
 	})
 	if err != nil {
 		return 0, err
 	}
 	saved, err := pending.Wait(ctx)
+	debt.end()
 	if err == nil && saved.Result.Status == format.OK && revokes {
 		if err := c.sendGrants(ctx, later); err != nil {
 			return 0, fmt.Errorf("the change was made, but some devices lack their keys until it is made again: %w", err)
@@ -228,8 +234,8 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 		}
 	}
 	isMade := err == nil && saved.Result.Status == format.OK && !interim
-	if isMade && (hasKeys || revokes) {
-		c.rekeyTokens(ctx)
+	if isMade {
+		c.finishKeyChange(ctx)
 	}
 	return saved.Result.Status, err
 }

@@ -103,6 +103,9 @@ func (k *keyring) checkEscrows(ctx context.Context, at place) error {
 // checkEscrow returns an error unless the administrators can read what is saved with a zone's
 // keys. That takes the newest secret, and the first for the tags.
 func (k *keyring) checkEscrow(ctx context.Context, zone *secret.Zone) error {
+	if zone == secret.Keyless() { // a token's maker has checked the zones on its way
+		return nil
+	}
 	p := k.device.KnownPolicy()
 	newest := zone.Newest()
 	k.mu.Lock()

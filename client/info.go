@@ -160,7 +160,7 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 		info.Scratch = e.Content.Scratch
 		info.wrapped = d.zone.ParseKey(e.Content.Secret)
 	}
-	if len(e.Xattrs) > 0 && err == nil {
+	if len(e.Xattrs) > 0 && err == nil && d.zone != secret.Keyless() {
 		info.Xattrs, err = openXattrs(d.zone, e.Xattrs)
 		info.Xattrs = hideLastingChain(d.policy, info.Xattrs)
 	}

@@ -26,6 +26,15 @@ var (
 // countersigned or, under an unattended token, its own seal is acknowledged. For a device it does nothing.
 func (c *Client) Confirm(ctx context.Context) error { return c.device.Confirm(ctx) }
 
+// ConfirmHome is [Client.Confirm] for what earlier runs of the home were given too. It is for a job that keeps results from one run to the next.
+func (c *Client) ConfirmHome(ctx context.Context) error { return c.device.ConfirmHome(ctx) }
+
+// IsJob reports whether a home is one that [NewJob] has made.
+func IsJob(dir string) bool {
+	settings, err := home.Dir(dir).Settings()
+	return err == nil && settings.Token != ""
+}
+
 // NewJob returns the home, inside dir, of a job that works under a token, and makes it if it is not there.
 // It asks no server. Logs show the name that the job had then.
 //
@@ -110,15 +119,34 @@ func (t *token) knownTags(names []string) (format.Path, error) {
 	return nil, because(ErrPermission, "permission denied: the token covers only %s", strings.Join(t.dirs, ", "))
 }
 
+// knownName returns the last name of a path that leads to one of the directories of a token, or "". The token may be nil.
+func (t *token) knownName(tags format.Path) string {
+	for i := 0; t != nil && i < len(t.dirs); i++ {
+		if len(tags) > 0 && t.grant.Dirs[i].Within(tags) {
+			names, _ := split(t.dirs[i])
+			return names[len(tags)-1]
+		}
+	}
+	return ""
+}
+
+// reaches reports whether a token, unless it is nil, lets its jobs see the entry at a path.
+func (t *token) reaches(tags format.Path) bool { return t == nil || t.grant.Reaches(tags) }
+
+var errKeysNowShared = because(ErrPermission, "the token's directory no longer has keys of its own: make a new token")
+
 // zoneOnTheWay is zone, but for a job that only passes through a zone and so lacks its keys. It then returns
-// those of the token's first directory, under which nothing there can be decrypted, and nothing may be encrypted.
+// a stand-in, under which nothing there can be decrypted, and nothing may be encrypted. A job passes only where its maker may.
 func (k *keyring) zoneOnTheWay(ctx context.Context, p *state.Policy, rule *format.Rule) (zone *secret.Zone, isStandIn bool, err error) {
-	isStandIn = k.token != nil && !needsZone(p, &k.token.grant, rule)
-	if isStandIn {
-		rule = p.Zone(k.token.grant.Dirs[0])
+	switch {
+	case k.token == nil:
+	case !isReader(p, rule.ID, k.token.grant.Maker) && !isReader(k.device.KnownPolicy(), rule.ID, k.token.grant.Maker):
+		return nil, false, errNotReader
+	case !needsZone(p, &k.token.grant, rule):
+		return secret.Keyless(), true, nil
 	}
 	zone, err = k.zone(ctx, p, rule)
-	return zone, isStandIn, err
+	return zone, false, err
 }
 
 // checkWrite returns why a token, unless it is nil, does not allow a change to the entry at a path.

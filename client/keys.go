@@ -27,6 +27,7 @@ type keyring struct {
 	fetching         chan struct{}
 	grantsPerRequest int
 	editsPerPart     int
+	debt             keyDebt
 
 	mu           sync.Mutex
 	zones        map[format.RuleID]*secret.Zone
@@ -262,6 +263,9 @@ func (k *keyring) locate(ctx context.Context, p *state.Policy, path string) (pla
 			at.outer = append(at.outer, at.zone)
 			at.zone, at.isStandIn, err = k.zoneOnTheWay(ctx, p, rule)
 		}
+		if err == nil && at.isStandIn && i >= len(known) {
+			err = errKeysNowShared
+		}
 		if err != nil {
 			break
 		}
@@ -283,7 +287,8 @@ func (c *Client) withPolicy(ctx context.Context, try func(*state.Policy) error) 
 		return err
 	}
 	err = try(policy)
-	if err != errNotReader && !errors.Is(err, errNotGranted) && !errors.Is(err, ErrKeptBack) {
+	isShutOut := err == errNotReader || err == errKeysNowShared || errors.Is(err, device.ErrOutsideToken)
+	if !isShutOut && !errors.Is(err, errNotGranted) && !errors.Is(err, ErrKeptBack) {
 		return err
 	}
 	return c.withFreshPolicy(ctx, try)

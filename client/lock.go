@@ -188,7 +188,15 @@ func (l *Lock) Unlock(ctx context.Context, r Range) error {
 // Test returns a lock that keeps l from having a range, or nil.
 func (l *Lock) Test(ctx context.Context, r Range) (*LockHolder, error) {
 	d := l.client.device
-	reading, err := d.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Locks, Lock: l.kind, Stamp: l.id}}})
+	query := format.Query{Kind: format.Locks, Lock: l.kind, Stamp: l.id}
+	if l.client.keys.token != nil { // a job may ask only about its own directories
+		at, err := l.client.locate(ctx, l.where())
+		if err != nil {
+			return nil, l.fail(err)
+		}
+		query.Path = at.tags
+	}
+	reading, err := d.Read(ctx, device.ReadRequest{Queries: []format.Query{query}})
 	if err != nil {
 		return nil, l.fail(err)
 	}

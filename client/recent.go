@@ -92,12 +92,16 @@ func (s *pathDecrypter) decrypt(ctx context.Context, h *format.Change, tags form
 
 // isUnknowable reports whether an error means that an old entry is not to be had, however often one asks.
 func isUnknowable(err error) bool {
-	return err == errNotReader || errors.Is(err, ErrExpired) || errors.Is(err, ErrUnprotected)
+	return err == errNotReader || errors.Is(err, ErrExpired) || errors.Is(err, ErrUnprotected) || errors.Is(err, device.ErrOutsideToken)
 }
 
 // name tries the present policy, and then those on each side of the epoch,
 // since the directory may have gained or lost readers of its own. It returns "" if none fits.
 func (s *pathDecrypter) name(ctx context.Context, sealed []byte, tags format.Path, epoch uint64) (string, error) {
+	token := s.client.keys.token
+	if name := token.knownName(tags); name != "" || !token.reaches(tags) {
+		return name, nil
+	}
 	name, err := s.nameUnder(ctx, s.policy, sealed, tags, epoch)
 	for _, size := range []uint64{epoch - 1, epoch} {
 		isUnnamed := name == "" && (err == nil || isUnknowable(err))

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -50,3 +51,25 @@ func (g *gossiper) ProveReceipt(ctx context.Context, r *format.Receipt) error {
 func (g *gossiper) Warn(err error) { g.client.log.Warn("cannot look for forks", "error", err) }
 
 func (g *gossiper) Refresh(ctx context.Context) error { return g.client.device.Refresh(ctx) }
+
+func (g *gossiper) TraceReceipt(ctx context.Context, r *format.Receipt) error {
+	return g.client.device.TraceReceipt(ctx, r)
+}
+
+// WarnOfFork also runs the home's command for alarms, since nobody may be reading a listener's log.
+func (g *gossiper) WarnOfFork(r *format.Receipt, why error) {
+	c := g.client
+	sender := "a device"
+	if r.Device.IsJob() {
+		sender = "a job"
+	}
+	warning := fmt.Sprintf("the servers may have forked the history: %s has reported a result at epoch %d, and %v", sender, r.Size(), why)
+	c.log.Warn(warning)
+	settings, err := c.keys.home.Settings()
+	if err == nil && settings.OnAlarm != "" {
+		err = startCommand(settings.OnAlarm, string(c.keys.home), &Alarm{Reason: warning})
+	}
+	if err != nil {
+		c.log.Warn("cannot run the command for alarms", "error", err)
+	}
+}

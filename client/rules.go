@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -258,6 +259,18 @@ func (c *Client) Rules(ctx context.Context) ([]Rule, error) {
 	return rules, nil
 }
 
+// Readers returns those of what is inside dir: its rule's, or those of the nearest rule above that has any.
+func (c *Client) Readers(ctx context.Context, dir string) (readers []string, err error) {
+	err = c.withFreshPolicy(ctx, func(p *state.Policy) error {
+		at, err := c.keys.locate(ctx, p, dir)
+		if err == nil {
+			readers = namesOf(p, p.Zone(at.tags).Readers)
+		}
+		return err
+	})
+	return readers, fail("read", "rules", err)
+}
+
 // HasRuleInside reports whether a directory anywhere below dir has a rule. Unlike the
 // paths of [Client.Rules], it does not rest on names, which a writer can garble.
 func (c *Client) HasRuleInside(ctx context.Context, dir string) (bool, error) {
@@ -282,7 +295,11 @@ func (c *Client) spell(ctx context.Context, p *state.Policy, tags format.Path) (
 func (c *Client) spellAt(ctx context.Context, p *state.Policy, tags format.Path, epoch uint64) (string, error) {
 	spelt := "/"
 	for i, tag := range tags {
-		name := "?"
+		name := cmp.Or(c.keys.token.knownName(tags[:i+1]), "?")
+		if !c.keys.token.reaches(tags[:i+1]) {
+			spelt = path.Join(spelt, name)
+			continue
+		}
 		zone, err := c.keys.zone(ctx, p, p.Zone(tags[:i]))
 		if err == nil {
 			reading, err := c.device.Read(ctx, device.ReadRequest{At: epoch, Queries: []format.Query{{Kind: format.Stat, Path: tags[:i+1]}}})

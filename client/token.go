@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"encoding/hex"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +26,32 @@ type TokenSpec struct {
 	ReadOnly bool
 	TTL      time.Duration
 	Confirm  Confirmation
+	// SharedKeys accepts directories that have no readers of their own. The token's keys then decrypt
+	// all else that has the same readers, by default the whole tree. See journal/token-opened-the-whole-tree.md.
+	SharedKeys bool
+}
+
+// A SharedKeysError refuses a token whose keys would open more than its directories. It is an [ErrInvalid].
+type SharedKeysError struct {
+	Dir     string   // which has no keys of its own
+	Zone    string   // the directory above it whose keys it has
+	Readers []string // of that one
+}
+
+func (e *SharedKeysError) Unwrap() error { return ErrInvalid }
+func (e *SharedKeysError) Error() string {
+	return fmt.Sprintf("%s has no keys of its own, so the token's holder could decrypt the rest of %s too", e.Dir, e.Zone)
+}
+
+// checkConfined returns an error if a directory lies in a zone whose keys the token may not have.
+func (t *token) checkConfined(p *state.Policy) error {
+	for i, dir := range t.grant.Dirs {
+		if zone := p.Zone(dir); !needsZone(p, &t.grant, zone) {
+			names, _ := split(t.dirs[i])
+			return &SharedKeysError{t.dirs[i], "/" + strings.Join(names[:len(zone.Path)], "/"), namesOf(p, zone.Readers)}
+		}
+	}
+	return nil
 }
 
 // A Confirmation is what the jobs of a token wait for before they succeed. It is signed into the token, so no server can change it.
@@ -102,7 +130,7 @@ func (s *TokenSpec) check() error {
 }
 
 // CreateToken lends some of this device's rights to any number of jobs: see [NewJob]. The token is one word, and is secret.
-// It holds the keys of its directories. Those also decrypt all else that has the same readers, even once the token has ended.
+// It holds the keys of its directories. If those open anything else, it fails with a [*SharedKeysError], unless the spec accepts that.
 func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (string, TokenInfo, error) {
 	if err := spec.check(); err != nil {
 		return "", TokenInfo{}, fail("create", "token", err)
@@ -120,13 +148,20 @@ func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (string, Token
 		return "", TokenInfo{}, fail("create", "token", err)
 	}
 	var t *token
-	err := c.changeTokens(ctx, func(p *state.Policy, me format.DeviceID) (_ *format.TokenChange, err error) {
+	draft := func(p *state.Policy, me format.DeviceID) (_ *format.TokenChange, err error) {
 		t, err = c.draftToken(ctx, p, me, &spec)
 		if err != nil {
 			return nil, err
 		}
 		return &format.TokenChange{User: p.Devices[me].User, Create: &t.grant}, nil
-	})
+	}
+	err := c.changeTokens(ctx, draft)
+	for err == errTooManyTokens {
+		if err = c.removeEndedTokens(ctx); err != nil {
+			break
+		}
+		err = c.changeTokens(ctx, draft)
+	}
 	if err != nil {
 		return "", TokenInfo{}, fail("create", "token", err)
 	}
@@ -141,7 +176,7 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 	t := &token{seed: secret.New(), head: c.device.HeadForToken()}
 	t.grant = format.TokenGrant{
 		Maker: me, Name: spec.Name, Key: t.key().Public(), WrapKey: secret.NewIdentity(t.key()).Public(),
-		ReadOnly: spec.ReadOnly, Unattended: spec.Confirm.isUnattended(p), Generation: p.Settings.Generation, Since: t.head.Size(),
+		ReadOnly: spec.ReadOnly, Confined: !spec.SharedKeys, Unattended: spec.Confirm.isUnattended(p), Generation: p.Settings.Generation, Since: t.head.Size(),
 		Expires: uint64(c.device.Now().Add(spec.TTL + time.Second - 1).Unix()),
 	}
 	for _, dir := range spec.Dirs {
@@ -161,6 +196,9 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 	}
 	if t.grant.Tags() > format.MaxScopeTags {
 		return nil, because(ErrInvalid, "a token's paths can have %d names in all", format.MaxScopeTags)
+	}
+	if err := t.checkConfined(p); err != nil {
+		return nil, err
 	}
 	t.grant.Signature = c.key.Sign(t.grant.Claim(p.FS))
 	t.secrets, err = c.keys.wrapForToken(ctx, p, &t.grant)
@@ -187,9 +225,40 @@ func (c *Client) changeTokens(ctx context.Context, draft func(*state.Policy, for
 	case err != nil:
 		return err
 	case saved.Result.Status == format.TooLarge:
-		return because(ErrTooLarge, "a user can have %d tokens at once: revoke some", format.MaxTokens)
+		return errTooManyTokens
 	}
 	return refusals[saved.Result.Status]
+}
+
+var errTooManyTokens = because(ErrTooLarge, "a user can have %d tokens at once: revoke some", format.MaxTokens)
+
+// removedAtOnce is how many ended tokens give way when a user's list is full.
+const removedAtOnce = 16
+
+// removeEndedTokens makes room in this user's list, or returns errTooManyTokens. Apply removes only
+// the tokens that have expired, since it would have to read every grant to find the other ended ones.
+func (c *Client) removeEndedTokens(ctx context.Context) error {
+	owner, err := c.tokenOwner(ctx, "")
+	if err != nil {
+		return err
+	}
+	grants, p, err := c.listedTokens(ctx, []format.User{{ID: owner}})
+	if err != nil {
+		return err
+	}
+	isFull := len(grants) == format.MaxTokens
+	ended := slices.DeleteFunc(grants, func(t format.TokenGrant) bool { return c.tokenWorks(p, &t) })
+	if isFull && len(ended) == 0 {
+		return errTooManyTokens
+	}
+	for _, t := range ended[:min(len(ended), removedAtOnce)] {
+		change := &format.TokenChange{User: owner, ID: t.ID()}
+		err := c.changeTokens(ctx, func(*state.Policy, format.DeviceID) (*format.TokenChange, error) { return change, nil })
+		if err != nil && !errors.Is(err, ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func tokenInfo(p *state.Policy, t *format.TokenGrant, dirs []string) TokenInfo {
@@ -240,6 +309,16 @@ const tokensPerPage = 128
 
 // workingTokens returns those of some users, and the policy under which they work.
 func (c *Client) workingTokens(ctx context.Context, users []format.User) (grants []format.TokenGrant, p *state.Policy, err error) {
+	grants, p, err = c.listedTokens(ctx, users)
+	return slices.DeleteFunc(grants, func(t format.TokenGrant) bool { return !c.tokenWorks(p, &t) }), p, err
+}
+
+func (c *Client) tokenWorks(p *state.Policy, t *format.TokenGrant) bool {
+	return p.CheckToken(t, uint64(c.device.Now().Unix())) == nil && p.SignedByMaker(t)
+}
+
+// listedTokens is workingTokens with those that have ended, and that the registry still holds.
+func (c *Client) listedTokens(ctx context.Context, users []format.User) (grants []format.TokenGrant, p *state.Policy, err error) {
 	var request device.ReadRequest
 	for _, user := range users {
 		request.Queries = append(request.Queries, format.Query{Kind: format.Tokens, User: user.ID, Limit: tokensPerPage})
@@ -261,9 +340,7 @@ func (c *Client) workingTokens(ctx context.Context, users []format.User) (grants
 		request = rest
 		p = reading.Policy
 	}
-	date := uint64(c.device.Now().Unix())
-	hasEnded := func(t format.TokenGrant) bool { return p.CheckToken(&t, date) != nil || !p.SignedByMaker(&t) }
-	return slices.DeleteFunc(grants, hasEnded), p, nil
+	return grants, p, nil
 }
 
 // RevokeToken ends the token of a user that has an ID. An empty name stands for this device's user, and

@@ -24,6 +24,7 @@ func startForJobs(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob 
 func (u user) token(spec client.TokenSpec) string {
 	u.t.Helper()
 	spec.TTL = time.Hour
+	spec.SharedKeys = true
 	if spec.Dirs == nil {
 		spec.Dirs = []string{"/build/out"}
 	}
@@ -245,7 +246,7 @@ func TestNamedListenersCountersignByDefaultAndAfterARestart(t *testing.T) {
 	var token string
 	for i, name := range []string{"alice", "bob"} {
 		alice.ok(alice.AddListener(alice.ctx, client.Listener{User: name, Addr: closedPort(t)}))
-		text, info, err := bob.CreateToken(bob.ctx, client.TokenSpec{Dirs: []string{"/build/out"}, TTL: time.Hour})
+		text, info, err := bob.CreateToken(bob.ctx, client.TokenSpec{Dirs: []string{"/build/out"}, TTL: time.Hour, SharedKeys: true})
 		if err != nil || info.Unattended != (i == 0) {
 			t.Fatalf("with %d listeners: %+v, %v", i+1, info, err)
 		}

@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -12,8 +14,9 @@ import (
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
-// A token comes with the keys of its time. Every revocation replaces the root's, so an administrator who has replaced
-// keys then wraps the new ones to each token that still works. Those stay in the registry, and end with the token.
+// A token is given exactly the keys of those zones in its directories that its maker can reach now. It comes with
+// the keys of its time. An administrator whose amendment may change that set notes a debt in her home, and clears it once
+// she has compared what each working token needs with what the registry holds for it. Those keys end with the token.
 
 const (
 	// tokenKeysPatience is how long a job waits for that, and tokenKeysPause how often it looks.
@@ -21,24 +24,35 @@ const (
 	tokenKeysPause    = 250 * time.Millisecond
 	// usersPerRead keeps a read of their tokens within what a node takes.
 	usersPerRead = 32
+	// keyedPerRead does the same for the keys of tokens.
+	keyedPerRead = 64
 )
 
-var errTokenLacksKey = because(ErrPermission, "the token has not been given the new keys of this directory: make a new token")
+var errTokenLacksKey = because(ErrPermission, "the token has not been given the new keys of this directory: have an administrator run \"forkguard rekey\", or make a new token")
 
-// needsZone reports whether a token covers anything that a zone's keys encrypt.
+// needsZone reports whether a token covers all that a zone's keys encrypt or, unless it is confined, any of that.
 func needsZone(p *state.Policy, t *format.TokenGrant, zone *format.Rule) bool {
-	return t.Covers(zone.Path) || slices.ContainsFunc(t.Dirs, func(dir format.Path) bool { return p.Zone(dir).ID == zone.ID })
+	isInZone := func(dir format.Path) bool { return p.Zone(dir).ID == zone.ID }
+	return t.Covers(zone.Path) || !t.Confined && slices.ContainsFunc(t.Dirs, isInZone)
 }
 
-// wrapForToken returns the secrets of each zone that a token covers a part of, and that its maker may read.
-func (k *keyring) wrapForToken(ctx context.Context, p *state.Policy, t *format.TokenGrant) (grants []format.Grant, err error) {
-	holder := &format.Device{ID: t.Maker, WrapKey: t.WrapKey}
+// zonesOfToken returns those that it needs and that its maker can reach, outermost first.
+func zonesOfToken(p *state.Policy, t *format.TokenGrant) (zones []*format.Rule) {
 	for i := range p.Rules {
 		rule := &p.Rules[i]
 		isZone := rule.Readers != nil && !rule.Removed
-		if !isZone || !needsZone(p, t, rule) || !isReader(p, rule.ID, t.Maker) {
-			continue
+		if isZone && needsZone(p, t, rule) && p.MayReach(t.Maker, rule.Path) {
+			zones = append(zones, rule)
 		}
+	}
+	slices.SortStableFunc(zones, func(a, b *format.Rule) int { return cmp.Compare(len(a.Path), len(b.Path)) })
+	return zones
+}
+
+// wrapForToken returns the secrets of a token's zones.
+func (k *keyring) wrapForToken(ctx context.Context, p *state.Policy, t *format.TokenGrant) (grants []format.Grant, err error) {
+	holder := &format.Device{ID: t.Maker, WrapKey: t.WrapKey}
+	for _, rule := range zonesOfToken(p, t) {
 		zone, err := k.zone(ctx, p, rule)
 		if err != nil {
 			return nil, err
@@ -57,29 +71,127 @@ func (k *keyring) wrapForToken(ctx context.Context, p *state.Policy, t *format.T
 	return grants, nil
 }
 
-// rekeyTokens follows an amendment that has announced keys. That has been made, so a failure here is only reported.
-func (c *Client) rekeyTokens(ctx context.Context) {
-	if !c.device.HasHadTokens() {
-		return
+// mayOweTokenKeys reports whether edits announce keys, or may make a token's maker a reader.
+func mayOweTokenKeys(e *format.Edits, p *state.Policy) bool {
+	isKnown := func(u format.User) bool { return int(u.ID) < len(p.Users) }
+	return len(e.Keys) > 0 || len(e.Rules) > 0 || e.Charter != nil || slices.ContainsFunc(e.Users, isKnown)
+}
+
+// keyDebt counts the amendments of this run that may owe keys to tokens, so that a payment clears only those that it follows.
+type keyDebt struct {
+	mu           sync.Mutex
+	begun, ended int
+}
+
+// A debtNote is one amendment's part in that.
+type debtNote struct {
+	keys               *keyring
+	hasBegun, hasEnded bool
+}
+
+// begin comes before such an amendment is signed.
+func (n *debtNote) begin() error {
+	debt := &n.keys.debt
+	debt.mu.Lock()
+	defer debt.mu.Unlock()
+	if !n.hasBegun && !n.hasEnded {
+		n.hasBegun = true
+		debt.begun++
 	}
-	users := c.device.KnownPolicy().Users
-	for part := range slices.Chunk(users, usersPerRead) {
-		grants, p, err := c.workingTokens(ctx, part)
-		if err == nil {
-			err = c.sendTokenKeys(ctx, p, grants)
-		}
-		if err != nil {
-			c.log.Warn(`some tokens lack the new keys, until an administrator runs "forkguard rekey"`, "error", err)
-			return
-		}
+	return n.keys.home.OweTokenKeys()
+}
+
+// end comes once the amendment's caller has stopped waiting for it.
+func (n *debtNote) end() {
+	debt := &n.keys.debt
+	debt.mu.Lock()
+	defer debt.mu.Unlock()
+	if n.hasBegun && !n.hasEnded {
+		debt.ended++
+	}
+	n.hasEnded = true
+}
+
+// FinishKeyChange gives tokens the keys that a change of the policy by this device still owes them, because it
+// was interrupted. If nothing is owed, it asks no server. Each later change of the policy does that too.
+func (c *Client) FinishKeyChange(ctx context.Context) error {
+	debt := &c.keys.debt
+	debt.mu.Lock()
+	isOwed, ended := c.keys.home.OwesTokenKeys(), debt.ended
+	debt.mu.Unlock()
+	if !isOwed {
+		return nil
+	}
+	if err := c.rekeyTokens(ctx); err != nil {
+		return fail("give keys to", "tokens", err)
+	}
+	debt.mu.Lock()
+	defer debt.mu.Unlock()
+	if debt.begun == ended {
+		c.keys.home.ForgetOwedTokenKeys()
+	}
+	return nil
+}
+
+// finishKeyChange follows an amendment. That has been made, so a failure here is only reported.
+func (c *Client) finishKeyChange(ctx context.Context) {
+	if err := c.FinishKeyChange(ctx); err != nil {
+		c.log.Warn(`some tokens lack the new keys, until this device's next command, or an administrator's "forkguard rekey"`, "error", err)
 	}
 }
 
+// rekeyTokens gives each working token the keys that it needs, unless the registry has those.
+func (c *Client) rekeyTokens(ctx context.Context) error {
+	p, err := c.freshPolicy(SettleFirst(ctx))
+	if err != nil || !c.device.HasHadTokens() || !isAdministrator(p, c.key.Public()) {
+		return err
+	}
+	for users := range slices.Chunk(p.Users, usersPerRead) {
+		grants, p, err := c.workingTokens(ctx, users)
+		for part := range slices.Chunk(grants, keyedPerRead) {
+			if err == nil {
+				err = c.sendTokenKeys(ctx, p, part)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func keysQuery(p *state.Policy, t *format.TokenGrant) format.Query {
+	return format.Query{Kind: format.TokenKeys, User: p.Devices[t.Maker].User, Token: t.ID()}
+}
+
+// registeredKeys returns those of each of some tokens.
+func (c *Client) registeredKeys(ctx context.Context, p *state.Policy, tokens []format.TokenGrant) ([]state.Answer, error) {
+	var request device.ReadRequest
+	for i := range tokens {
+		request.Queries = append(request.Queries, keysQuery(p, &tokens[i]))
+	}
+	reading, err := c.device.Read(ctx, request)
+	if errors.Is(err, state.ErrTooLarge) { // all are sent again then
+		return make([]state.Answer, len(tokens)), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reading.Found, nil
+}
+
 func (c *Client) sendTokenKeys(ctx context.Context, p *state.Policy, tokens []format.TokenGrant) (err error) {
+	registered, err := c.registeredKeys(ctx, p, tokens)
+	if err != nil {
+		return err
+	}
 	var updates []*device.PendingUpdate
 	defer func() {
 		for _, update := range updates {
-			_, failure := update.Wait(ctx) // a refusal means that the token has ended meanwhile
+			saved, failure := update.Wait(ctx)
+			if failure == nil && saved.Result.Status != format.NotFound { // or the token has ended meanwhile
+				failure = refusals[saved.Result.Status]
+			}
 			err = cmp.Or(err, failure)
 		}
 	}()
@@ -89,11 +201,15 @@ func (c *Client) sendTokenKeys(ctx context.Context, p *state.Policy, tokens []fo
 		if err != nil {
 			return err
 		}
-		if len(keys) == 0 {
+		if len(keys) > format.MaxTokenKeys {
+			c.log.Warn("a token has too many private directories, so it gets no new keys for the deepest", "token", t.ID().String(), "maker", p.DeviceName(t.Maker))
+			keys = keys[:format.MaxTokenKeys]
+		}
+		isSameKey := func(a, b format.Grant) bool { return a.Key == b.Key }
+		if len(keys) == 0 || slices.EqualFunc(keys, registered[i].TokenKeys, isSameKey) {
 			continue
 		}
-		slices.SortFunc(keys, func(a, b format.Grant) int { return cmp.Compare(b.Key, a.Key) })
-		change := &format.TokenChange{User: p.Devices[t.Maker].User, ID: t.ID(), Keys: keys[:min(len(keys), format.MaxTokenKeys)]}
+		change := &format.TokenChange{User: p.Devices[t.Maker].User, ID: t.ID(), Keys: keys}
 		update, err := c.device.Submit(ctx, func(*state.Policy) (device.Draft, error) { return device.Draft{Token: change}, nil })
 		if err != nil {
 			return err
@@ -110,12 +226,12 @@ func (k *keyring) findForJob(caller context.Context, known secret.Set, p *state.
 		return nil, errNotReader
 	}
 	// With SettleFirst, the caller's context would wait for the very update that needs the key.
-	ctx, cancel := context.WithTimeout(device.SealFirst(context.Background(), false), 2*tokenKeysPatience)
+	ctx, cancel := context.WithCancel(device.SealFirst(context.Background(), false))
 	defer cancel()
 	defer context.AfterFunc(caller, cancel)()
-	query := format.Query{Kind: format.TokenKeys, User: p.Devices[t.Maker].User, Token: t.ID()}
-	for began := time.Now(); time.Since(began) < tokenKeysPatience; time.Sleep(tokenKeysPause) {
-		reading, err := k.device.Read(ctx, device.ReadRequest{Queries: []format.Query{query}})
+	for began := time.Now(); ; time.Sleep(tokenKeysPause) {
+		isLast := time.Since(began) >= tokenKeysPatience // only a read that begins after that shows that no keys have come
+		reading, err := k.device.Read(ctx, device.ReadRequest{Queries: []format.Query{keysQuery(p, t)}})
 		if err != nil {
 			return nil, err
 		}
@@ -123,6 +239,11 @@ func (k *keyring) findForJob(caller context.Context, known secret.Set, p *state.
 		if keys, _ := reach(known, reading.Policy, key); keys != nil {
 			return keys, nil
 		}
+		switch {
+		case !reading.Policy.MayReach(t.Maker, p.Rules[key.Zone].Path):
+			return nil, errNotReader
+		case isLast:
+			return nil, errTokenLacksKey
+		}
 	}
-	return nil, errTokenLacksKey
 }

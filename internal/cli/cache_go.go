@@ -39,7 +39,7 @@ func newCacheGo(a *app) *cobra.Command {
 			// Caches may have different writers, so their entries are kept apart here too.
 			disk := gocache.Disk(filepath.Join(home, "go-cache", fmt.Sprintf("%.8x", sha256.Sum256([]byte(dir)))))
 			if !backend {
-				return a.serveGo(cmd.Context(), disk)
+				return a.serveGo(cmd.Context(), disk, a.jobHome != "" || client.IsJob(home))
 			}
 			return a.serveGoBackend(cmd, dir, disk)
 		},
@@ -49,14 +49,17 @@ func newCacheGo(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) serveGo(ctx context.Context, disk gocache.Disk) error {
-	backend := &gocache.Backend{Patience: a.timeout, Warn: a.warnOfCache}
+func (a *app) serveGo(ctx context.Context, disk gocache.Disk, isJob bool) error {
+	backend := &gocache.Backend{Patience: a.timeout, Warn: a.warnOfCache, IsJob: isJob}
 	backend.Run = func(in io.Reader, out io.Writer) error { return a.runGoBackend(ctx, in, out) }
 	err := gocache.Serve(a.stdin, a.stdout, disk, backend)
 	if a.stdout == os.Stdout {
 		os.Stdout.Close() // the go command waits for that
 	}
 	backend.Wait()
+	if errors.Is(err, gocache.ErrUnconfirmed) {
+		return exitCode(exitNoAnswer)
+	}
 	return err
 }
 
@@ -90,13 +93,21 @@ func (a *app) serveGoBackend(cmd *cobra.Command, dir string, disk gocache.Disk) 
 	a.brief = true
 	a.giveWay = giveWay
 	// The local folder keeps an entry for days after it has been replaced, so a fresher lookup would gain nothing.
-	serve := a.withCache(dir, buildcache.MaxStale, func(_ context.Context, store *buildcache.Store) error {
-		var checking sync.WaitGroup
-		checking.Go(func() { store.Writable(ctx) }) // which warns if PATH is no cache
-		gocache.ServeBackend(ctx, a.stdin, a.stdout, disk, store)
-		checking.Wait()
-		return nil
-	})
+	serve := func(holding context.Context, c *client.Client) error {
+		return a.withCache(dir, buildcache.MaxStale, func(_ context.Context, store *buildcache.Store) (unconfirmed error) {
+			var checking sync.WaitGroup
+			checking.Go(func() { store.Writable(ctx) }) // which warns if PATH is no cache
+			gocache.ServeBackend(ctx, a.stdin, a.stdout, disk, store, func() bool {
+				err := a.awaitConfirmation(ctx, c.ConfirmHome)
+				if ctx.Err() == nil {
+					unconfirmed = err
+				}
+				return err == nil
+			})
+			checking.Wait()
+			return unconfirmed
+		})(holding, c)
+	}
 	err := a.stayWithClient(cmd, serve)
 	if ctx.Err() != nil && cmd.Context().Err() == nil {
 		time.Sleep(4 * askEvery) // for the other to take the home

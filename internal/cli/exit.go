@@ -65,7 +65,7 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 		return exitTampering
 	case errors.Is(err, syscall.EPIPE) && !unanswered(err): // the reader has seen enough
 		return exitFailed
-	case ctx.Err() != nil:
+	case ctx.Err() != nil && !isUnconfirmed(err):
 		a.say("forkguard: interrupted")
 		code = exitFailed
 	case unanswered(err):

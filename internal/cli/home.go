@@ -80,7 +80,7 @@ type job func(context.Context, *client.Client) error
 // progress, and so does any use of a.stdin or a.stdout.
 func (a *app) withClient(cmd *cobra.Command, do job) error {
 	ctx := cmd.Context()
-	do = a.confirming(a.warningOfNoRootKeys(do))
+	do = a.confirming(a.finishingKeyChange(a.warningOfNoRootKeys(do)))
 	if a.hosted != nil {
 		return a.watch(client.SettleFirst(ctx), a.hosted, a.afterDeferred(do))
 	}

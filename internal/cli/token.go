@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -43,10 +44,32 @@ func (a *app) confirming(do job) job {
 		if err := do(ctx, c); err != nil {
 			return err
 		}
-		ctx, dog := newWatchdog(context.WithoutCancel(ctx), a.timeout)
-		defer dog.stop()
-		dog.follow(nil, a.awaitHome)
-		return c.Confirm(ctx)
+		return a.awaitConfirmation(context.WithoutCancel(ctx), c.Confirm)
+	}
+}
+
+func (a *app) awaitConfirmation(ctx context.Context, confirm func(context.Context) error) error {
+	ctx, dog := newWatchdog(ctx, a.timeout)
+	defer dog.stop()
+	dog.follow(nil, a.awaitHome)
+	return confirm(ctx)
+}
+
+// isUnconfirmed reports whether err says that a job has not succeeded. No signal cuts that wait short.
+func isUnconfirmed(err error) bool {
+	return errors.Is(err, client.ErrNotCountersigned) || errors.Is(err, client.ErrNotSealed)
+}
+
+// finishingKeyChange has a command that has succeeded give tokens the keys that an interrupted one owes them.
+func (a *app) finishingKeyChange(do job) job {
+	return func(ctx context.Context, c *client.Client) error {
+		if err := do(ctx, c); err != nil || a.offline {
+			return err
+		}
+		if err := c.FinishKeyChange(ctx); err != nil {
+			a.say("forkguard: warning: some tokens lack their keys, until an administrator runs 'forkguard rekey': %v", err)
+		}
+		return nil
 	}
 }
 
@@ -74,9 +97,10 @@ func newTokenCreate(a *app) *cobra.Command {
 		Long: `Print a token for some directories. It gives no right that you lack, and ends if this
 device is revoked.
 
-Keep it secret. It holds the keys of these directories, and they also decrypt everything
-else that has the same readers. To keep a job from that, give its directory readers of
-its own. Revoking a token does not take back the keys that it holds.
+Keep it secret. It holds the keys of these directories, so each must have readers of its
+own, which an administrator gives it while it is empty. With --shared-keys any directory
+will do, and the token decrypts everything else that has the same readers. Revoking a
+token does not take back the keys that it holds.
 
 If the team has named listening devices of as many users as must vouch, a job succeeds only
 once those have countersigned the history that it was shown. Otherwise it succeeds once its
@@ -85,7 +109,7 @@ own seal is acknowledged, and its note may then need a server to prove a fork.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			spec.TTL, err = parsePeriod(ttl)
+			spec.TTL, err = parseTTL(ttl)
 			if err != nil || spec.TTL <= 0 {
 				return usagef("--ttl must be a positive time, such as 90m or 7d")
 			}
@@ -102,6 +126,9 @@ own seal is acknowledged, and its note may then need a server to prove a fork.`,
 			}
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
 				token, info, err := c.CreateToken(ctx, spec)
+				if shared, ok := errors.AsType[*client.SharedKeysError](err); ok {
+					return advisedError{err, adviceOnSharedKeys(shared)}
+				}
 				if err != nil {
 					return err
 				}
@@ -113,10 +140,32 @@ own seal is acknowledged, and its note may then need a server to prove a fork.`,
 	}
 	cmd.Flags().StringVar(&ttl, "ttl", "1h", "how long it works, such as 90m or 7d")
 	cmd.Flags().BoolVar(&spec.ReadOnly, "read-only", false, "let it change nothing")
+	cmd.Flags().BoolVar(&spec.SharedKeys, "shared-keys", false, "accept directories whose keys also decrypt others")
 	cmd.Flags().BoolVar(&countersigned, "countersigned", false, "have its jobs wait for colleagues' devices, even if none are named")
 	cmd.Flags().BoolVar(&unattended, "unattended", false, "have its jobs wait for nobody, even if listening devices are named")
 	cmd.Flags().StringVar(&spec.Name, "name", "", "what to call it in lists")
 	return cmd
+}
+
+func adviceOnSharedKeys(e *client.SharedKeysError) []string {
+	return []string{
+		"An administrator can give it keys of its own while it is empty:",
+		"  forkguard rule set " + shellWord(e.Dir) + " --readers " + shellWord(strings.Join(e.Readers, ",")),
+		"Or accept that with --shared-keys.",
+	}
+}
+
+// shellWord quotes a text for a command that a person may paste.
+func shellWord(text string) string {
+	return "'" + strings.ReplaceAll(escapeControls(text), "'", `'\''`) + "'"
+}
+
+// parseTTL is parsePeriod, but takes "m" for minutes: a token that ends too soon harms nothing.
+func parseTTL(text string) (time.Duration, error) {
+	if strings.HasSuffix(text, "m") {
+		text += "in"
+	}
+	return parsePeriod(text)
 }
 
 func newTokenList(a *app) *cobra.Command {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -76,6 +77,16 @@ func (d *Device) HeadForToken() format.Checkpoint {
 func (d *Device) Confirm(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.job.awaitAll(ctx)
+}
+
+// ConfirmHome is Confirm for the results of earlier runs too.
+func (d *Device) ConfirmHome(ctx context.Context) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.isJob() && d.verifier.FinishedSize > 0 {
+		d.job.noteResult()
+	}
 	return d.job.awaitAll(ctx)
 }
 
@@ -189,6 +200,33 @@ func (j *job) checkQueries(queries []format.Query) error {
 		}
 	}
 	return nil
+}
+
+// failBarredReads is called when a node has refused a read that checkQueries had passed, so the token's maker may have
+// lost a directory. No reply would bring that news while the read is sent again. The administrators' amendments
+// decide, and not the node's word. The mutex is held before and after.
+func (j *job) failBarredReads() {
+	ctx, cancel := context.WithTimeout(j.ctx, supplyTimeout)
+	defer cancel()
+	var latest *state.Policy
+	j.mu.Unlock()
+	_, err := callArchive(ctx, &j.history, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) (err error) {
+		if len(*all) == 0 {
+			return verify.ErrProof
+		}
+		latest, err = verify.OldPolicy(*all, j.config.FS, (*all)[len(*all)-1].Hash())
+		return err
+	})
+	j.mu.Lock()
+	if known := j.KnownPolicy(); err != nil || !latest.HasVersion(known.Number, known.Hash) {
+		return
+	}
+	isBarred := func(q format.Query) bool { return !latest.TokenAdmits(&j.config.Job.Token, &q) }
+	for _, call := range j.reader.reads {
+		if slices.ContainsFunc(call.queries, isBarred) {
+			call.fail(ErrOutsideToken)
+		}
+	}
 }
 
 // checkDraft refuses what no job can do. It needs no mutex.

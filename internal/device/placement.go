@@ -92,6 +92,48 @@ func (d *Device) ProveReceipt(ctx context.Context, r *format.Receipt) error {
 	return err
 }
 
+// The findings of TraceReceipt. Neither is an alarm: an honest restore cuts receipts off too, and anybody can send one again.
+var (
+	errBeforeResume = errors.New("it comes from a branch that a resume has cut off. Unless that work is older than the resume, servers still serve the branch, and what is saved there reaches nobody")
+	errAfterResume  = errors.New("it follows a resume that the servers have not shown to this device")
+)
+
+// TraceReceipt is for a receipt that stays unplaced. It returns an error if nodes
+// have signed that in another generation, and it is not proved to be on the device's history.
+func (d *Device) TraceReceipt(ctx context.Context, r *format.Receipt) error {
+	snapshot := func() *verify.Client {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return new(d.verifier)
+	}
+	own := snapshot()
+	if !own.IsOfOtherGeneration(r) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	if r.Generation > own.Head.Generation {
+		d.Refresh(ctx) // if that fails, the generation stays
+		if r.Generation > snapshot().Head.Generation {
+			return errAfterResume
+		}
+		return nil
+	}
+	if r.Size() > own.Head.Size() {
+		return errBeforeResume
+	}
+	then, err := callArchive(ctx, &d.history, wire.CallConsistency, &wire.Range{From: r.Size(), To: own.Head.Size()}, func(p *proof.Consistency) error {
+		if !p.Of(own.Head.Head()) {
+			return verify.ErrProof
+		}
+		return nil
+	})
+	if err != nil || then.Head() != r.Head() {
+		return errBeforeResume
+	}
+	return nil
+}
+
 func (d *Device) askForProof(ctx context.Context, other *format.Checkpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()

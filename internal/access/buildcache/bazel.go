@@ -1,6 +1,7 @@
 package buildcache
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"hash"
 	"io"
@@ -26,7 +27,11 @@ func cutKind(key, kind string) (prefix, hash string, found bool) {
 	return path.Dir(dir), path.Base(key), path.Base(dir) == kind
 }
 
-// A hashCheck ends with ErrWrongHash in place of io.EOF, unless its bytes had the wanted hash.
+// CheckHash returns a reader that ends with ErrWrongHash in place of io.EOF, unless r's bytes have a SHA-256 hash, in hexadecimal.
+func CheckHash(r io.Reader, want string) io.Reader {
+	return &hashCheck{Reader: r, hash: sha256.New(), want: want}
+}
+
 type hashCheck struct {
 	io.Reader
 	hash hash.Hash

@@ -36,12 +36,16 @@ type settings struct {
 }
 
 // Create makes a cache in dir, to which only writers can add entries. For administrators.
+// An empty directory gets keys of its own, for its present readers, so that a token for the cache opens nothing else.
 func Create(ctx context.Context, c *client.Client, dir string, writers []string, maxSize int64) error {
 	if err := checkUnused(ctx, c, dir); err != nil {
 		return err
 	}
-	setWriters := func(writers ...string) error {
+	setWriters := func(readers []string, writers ...string) error {
 		return c.ChangeRule(ctx, dir, func(rule *client.Rule, _ bool) error {
+			if rule.Readers == nil {
+				rule.Readers = readers
+			}
 			rule.Writers = writers
 			rule.Scratch = true
 			return nil
@@ -50,15 +54,23 @@ func Create(ctx context.Context, c *client.Client, dir string, writers []string,
 	if _, err := c.Apply(ctx, ensureDirs(dir)...); err != nil {
 		return err
 	}
-	// The administrator is a writer only until the size is set.
-	if err := setWriters(append(slices.Clip(writers), c.Status().User)...); err != nil {
+	made, err := c.Stat(ctx, dir)
+	var readers []string
+	if isEmpty := made.Tree == [32]byte{}; err == nil && isEmpty {
+		readers, err = c.Readers(ctx, dir)
+	}
+	if err != nil {
 		return err
 	}
-	err := checkUnused(ctx, c, dir) // until now, others could write there
+	// The administrator is a writer only until the size is set.
+	if err := setWriters(readers, append(slices.Clip(writers), c.Status().User)...); err != nil {
+		return err
+	}
+	err = checkUnused(ctx, c, dir) // until now, others could write there
 	if err == nil {
 		err = SetMaxSize(ctx, c, dir, maxSize)
 	}
-	return cmp.Or(err, setWriters(writers...))
+	return cmp.Or(err, setWriters(nil, writers...))
 }
 
 // SetMaxSize makes a cache in dir, unless there is one, and says how many bytes it may hold.

@@ -8,7 +8,6 @@ package buildcache
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -171,7 +170,7 @@ func (s *Store) put(ctx context.Context, key string, r io.Reader, minSize int64)
 			return ErrTooLarge
 		}
 		if _, hash, isBlob := cutKind(key, blobKind); isBlob {
-			body.Reader = &hashCheck{Reader: r, hash: sha256.New(), want: hash}
+			body.Reader = CheckHash(r, hash)
 		}
 		p.uploading.Store(true)
 		content, err := s.client.Upload(ctx, name, body)

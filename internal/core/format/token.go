@@ -59,7 +59,9 @@ type TokenGrant struct {
 	ReadOnly bool
 	// Unattended lets its jobs succeed on a seal, with no countersignature, so that their notes may need a server to prove a fork.
 	Unattended bool
-	Expires    uint64 // in Unix seconds
+	// Confined says that it is given no key that opens anything outside Dirs. Tokens from before version 7 of apply are not.
+	Confined bool
+	Expires  uint64 // in Unix seconds
 	// Generation is the history's. A later one may have been chosen without the token's revocation.
 	Generation uint32
 	// Since is the size of the head from which its jobs start. Nodes show them no earlier epoch.
@@ -77,7 +79,7 @@ func (t *TokenGrant) body(c *codec.Coder) {
 	if t.Tags() > MaxScopeTags {
 		c.Fail("a token for too many names")
 	}
-	c.Flags(&t.ReadOnly, &t.Unattended)
+	c.Flags(&t.ReadOnly, &t.Unattended, &t.Confined)
 	codec.Uint(c, &t.Expires)
 	codec.Uint(c, &t.Generation)
 	codec.Uint(c, &t.Since)

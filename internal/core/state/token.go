@@ -220,6 +220,29 @@ func tokenWrites(t *format.TokenGrant, path format.Path, r *format.Rule) bool {
 	return t == nil || !t.ReadOnly && r.Chain == 0 && t.Covers(path)
 }
 
+// MayReach reports whether a device may read what is inside dir, and inside every directory above it.
+func (p *Policy) MayReach(id format.DeviceID, dir format.Path) bool {
+	for d, i := p.ruled, 0; d != nil; d, i = d.below[dir[i]], i+1 {
+		if d.rule != nil && d.rule.Readers != nil && !p.mayReadInside(id, dir[:i]) {
+			return false
+		}
+		if i == len(dir) {
+			break
+		}
+	}
+	return true
+}
+
+// TokenCovers reports whether a path is at or in one of a token's directories that its maker can still reach.
+func (p *Policy) TokenCovers(t *format.TokenGrant, path format.Path) bool {
+	return slices.ContainsFunc(t.Dirs, func(dir format.Path) bool { return path.Within(dir) && p.MayReach(t.Maker, dir) })
+}
+
+// tokenReaches is TokenCovers, and also holds for each entry on the way to those directories that the maker can see.
+func (p *Policy) tokenReaches(t *format.TokenGrant, path format.Path) bool {
+	return p.TokenCovers(t, path) || len(path) == 0 || t.Reaches(path) && p.MayReach(t.Maker, path[:len(path)-1])
+}
+
 // TokenAdmits reports whether a job may ask a query. Besides what its token covers,
 // it has to see the way there, and the tips of protected directories.
 func (p *Policy) TokenAdmits(t *format.TokenGrant, q *format.Query) bool {
@@ -227,13 +250,13 @@ func (p *Policy) TokenAdmits(t *format.TokenGrant, q *format.Query) bool {
 	case format.Stat, format.ChainLinks:
 		// A removed rule counts, since the job may not have heard of that yet.
 		isProtected := func(r format.Rule) bool { return r.Chain > 0 && slices.Equal(r.Path, q.Path) }
-		return t.Reaches(q.Path) || slices.ContainsFunc(p.Rules, isProtected)
+		return p.tokenReaches(t, q.Path) || slices.ContainsFunc(p.Rules, isProtected)
 	case format.Usages:
-		return t.Reaches(q.Path)
+		return p.tokenReaches(t, q.Path)
 	case format.TokenKeys:
 		return len(q.Path) == 0 && q.Token == t.ID()
 	case format.List, format.Subtree, format.Locks:
-		return t.Covers(q.Path)
+		return p.TokenCovers(t, q.Path)
 	}
 	return false
 }

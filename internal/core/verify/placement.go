@@ -44,6 +44,12 @@ func (c *Client) Place(r *format.Receipt) (Placement, error) {
 	return Unpinned, nil
 }
 
+// IsOfOtherGeneration reports whether a node of the client's, past or present, has signed a receipt in another generation.
+func (c *Client) IsOfOtherGeneration(r *format.Receipt) bool {
+	isPlaced := c.Policy != nil && c.Invited == nil
+	return isPlaced && r.Size() > 1 && r.Generation != c.Newest().Generation && signedByNode(&r.Checkpoint, c.Policy.FS, c.Policy.Nodes)
+}
+
 // ConfirmHead checks a server's proof of what the history at own, which the client has accepted, was at
 // the size of another head. It returns an *Alarm if that is not the other head.
 func (c *Client) ConfirmHead(own, other *format.Checkpoint, p *proof.Consistency) error {

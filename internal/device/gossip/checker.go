@@ -25,9 +25,12 @@ const (
 	// checkPause bounds the reads that callers can cause, each of which is a ticket in the history.
 	checkPause  = 250 * time.Millisecond
 	behindAfter = 3 * time.Second
+	// These lie between warnings of receipts from another generation.
+	firstQuiet   = time.Minute
+	longestQuiet = time.Hour
 )
 
-// A checker is a listener's part in reports. Each receipt that it takes ends in proof, an alarm or a floor, unless
+// A checker is a listener's part in reports. Each receipt that it takes ends in proof, an alarm, a floor or a warning, unless
 // the process ends first. It drops none to make room, but says that it is behind, and the caller turns to another.
 // It knows nothing of callers, so jobs and strangers cost it the same, and nothing is written for either.
 type checker struct {
@@ -56,6 +59,7 @@ func (c *checker) start(ctx context.Context, addr net.Addr) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { c.run(ctx) })
+	running.Go(func() { c.traceUnplaced(ctx) })
 	if tcp, ok := addr.(*net.TCPAddr); ok {
 		conn, err := net.ListenUDP("udp", (*net.UDPAddr)(tcp))
 		if err == nil {
@@ -181,10 +185,6 @@ func (c *checker) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case r := <-c.unplaced:
-			c.device.LearnPolicy(ctx)
-			c.take(r)
-			continue
 		case <-c.wake:
 		}
 		err := c.check(ctx)
@@ -204,6 +204,32 @@ func (c *checker) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-time.After(checkPause):
+		}
+	}
+}
+
+// traceUnplaced sees to the datagrams that the window cannot judge, until ctx ends. Their senders have gone, so no notes
+// can follow. A fork across a resume ends in a warning, which is repeated ever more rarely while such receipts keep coming.
+func (c *checker) traceUnplaced(ctx context.Context) {
+	var quietUntil time.Time
+	for quietFor := firstQuiet; ; {
+		var r *format.Receipt
+		select {
+		case <-ctx.Done():
+			return
+		case r = <-c.unplaced:
+		}
+		c.device.LearnPolicy(ctx)
+		if c.take(r) != verify.Unplaced || time.Now().Before(quietUntil) {
+			continue
+		}
+		switch err := c.device.TraceReceipt(ctx, r); {
+		case err == nil:
+			c.take(r) // the listener may have caught up
+		case ctx.Err() == nil:
+			c.device.WarnOfFork(r, err)
+			quietUntil = time.Now().Add(quietFor)
+			quietFor = min(2*quietFor, longestQuiet)
 		}
 	}
 }

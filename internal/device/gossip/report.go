@@ -56,11 +56,14 @@ type Placer interface {
 	Place(*format.Receipt) verify.Placement
 	Refresh(context.Context) error
 	ProveReceipt(context.Context, *format.Receipt) error
+	TraceReceipt(context.Context, *format.Receipt) error
 	KnownPolicy() *state.Policy
 	PolicyNews() <-chan struct{}
 	// LearnPolicy makes a read if a node says that the policy has changed, but asks at most once a second.
 	LearnPolicy(context.Context)
 	Warn(error)
+	// WarnOfFork tells somebody of a receipt that shows a fork or a restore.
+	WarnOfFork(*format.Receipt, error)
 }
 
 // A Reporter is a device's part as a caller.

@@ -104,6 +104,12 @@ func NewZone(fs format.Hash, keys []format.ZoneKey, s Secret, more ...Secret) (*
 	return z, nil
 }
 
+// Keyless returns the one zone that stands in where the true keys are not to be had. It decrypts nothing that is stored.
+var Keyless = sync.OnceValue(func() *Zone {
+	s := Secret(New())
+	return must(NewZone(format.Hash{}, []format.ZoneKey{{Check: s.check()}}, s))
+})
+
 // Holds reports whether z has the secret that key announces.
 func (z *Zone) Holds(key *format.ZoneKey) bool {
 	g := z.generations[key.ID]

@@ -35,7 +35,7 @@ func withJobs(strike func(*trial) error) func(*trial) error {
 		defer cancel()
 		maker := t.devices[1]
 		kind := []client.Confirmation{client.ConfirmByColleagues, client.ConfirmBySeal}[t.rand.IntN(2)]
-		token, info, err := maker.CreateToken(ctx, client.TokenSpec{Dirs: []string{workDir, protectedDir}, TTL: 30 * 24 * time.Hour, Confirm: kind})
+		token, info, err := maker.CreateToken(ctx, client.TokenSpec{Dirs: []string{workDir, protectedDir}, TTL: 30 * 24 * time.Hour, Confirm: kind, SharedKeys: true})
 		if err != nil {
 			return err
 		}

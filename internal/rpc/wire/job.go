@@ -62,3 +62,9 @@ func (o *Offer) Code(c *codec.Coder) {
 		c.Fail("an offer of something that is no job's slot")
 	}
 }
+
+// IsOutsideToken reports whether a node has ended a session because of a read that the token does not cover.
+func IsOutsideToken(err error) bool {
+	refusal, ok := errors.AsType[*SessionRefusal](err)
+	return ok && refusal.Detail == string(ErrOutsideToken)
+}

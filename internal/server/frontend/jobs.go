@@ -11,8 +11,8 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-// A node admits a job for as long as its token works, keeps its queries within the token's directories,
-// and shows it no epoch from before the token. Later ones it cannot withhold: if nobody vouches, a job must replay them.
+// A node admits a job for as long as its token works, keeps its queries within those of the token's directories that
+// its maker can reach, and shows it no epoch or state from before the token. Later ones it cannot withhold: if nobody vouches, a job must replay them.
 
 // userJobConns is how many connections one user's jobs may have, beside those of her devices.
 const userJobConns = format.MaxJobs
@@ -167,9 +167,7 @@ func (g *Caller) dismiss(why error) {
 // checkCall returns why the caller may not make a call to the archive, or nil.
 func (g *Caller) checkCall(kind wire.Kind, request []byte) error {
 	f := g.front
-	if g.job != nil && !g.tokenAdmitsCall(kind, request) {
-		return wire.ErrOutsideToken
-	}
+	isOutside := g.job != nil && !g.tokenAdmitsCall(kind, request)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch _, enrolled := f.tip.State.Policy.Enrolled(g.conn.Peer); {
@@ -177,6 +175,8 @@ func (g *Caller) checkCall(kind wire.Kind, request []byte) error {
 		return wire.ErrNotEnrolled
 	case g.dismissal != "":
 		return g.dismissal
+	case isOutside:
+		return wire.ErrOutsideToken
 	}
 	return nil
 }
@@ -186,27 +186,28 @@ func mayAsk(p *state.Policy, job *format.Job, queries []format.Query) bool {
 	return job == nil || !slices.ContainsFunc(queries, func(q format.Query) bool { return !p.TokenAdmits(&job.Token, &q) })
 }
 
-// tokenAdmitsCall lets a job look at the past of what its token covers, and verify the history.
+// tokenAdmitsCall lets a job verify the history, and look at what its token covers as that has been since the token was made.
 func (g *Caller) tokenAdmitsCall(kind wire.Kind, request []byte) bool {
+	t, p := &g.job.Token, g.front.Ledger.Tip().State.Policy
 	switch kind {
 	case wire.CallWho, wire.CallPolicy, wire.CallConsistency, wire.CallProbe, wire.CallHorizon:
 		return true
 	case wire.CallRecords:
 		var records wire.Records
-		return codec.Decode(request, &records) == nil && records.From >= g.job.Token.Since
+		return codec.Decode(request, &records) == nil && records.From >= t.Since
 	case wire.CallOldState:
 		var look wire.OldQuery
 		_, err := wire.DecodeRequest(request, &look)
-		return err == nil && mayAsk(g.front.Ledger.Tip().State.Policy, g.job, look.Queries)
+		return err == nil && look.At >= t.Since && mayAsk(p, g.job, look.Queries)
 	case wire.CallTrace:
 		var trace wire.Trace
-		return codec.Decode(request, &trace) == nil && g.job.Token.Covers(trace.Path)
+		return codec.Decode(request, &trace) == nil && trace.At >= t.Since && p.TokenCovers(t, trace.Path)
 	case wire.CallCompare:
 		var compare wire.Compare
-		return codec.Decode(request, &compare) == nil && g.job.Token.Covers(compare.Dir)
+		return codec.Decode(request, &compare) == nil && min(compare.At[0], compare.At[1]) >= t.Since && p.TokenCovers(t, compare.Dir)
 	case wire.CallFind:
 		var find wire.Find
-		return codec.Decode(request, &find) == nil && g.job.Token.Covers(find.Path)
+		return codec.Decode(request, &find) == nil && (find.At == 0 || find.At >= t.Since) && p.TokenCovers(t, find.Path)
 	}
 	return false
 }

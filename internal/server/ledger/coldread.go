@@ -191,7 +191,7 @@ func counterKey(d format.DeviceID) cold.Key {
 func counterBefore(d format.DeviceID, c cold.Change) uint32 {
 	value := c.Before
 	if d.IsJob() && len(value) > 0 {
-		value = value[1:] // the leaf's kind; a tenancy starts with its counter
+		value = value[1:] // plainRecord; a tenancy starts with its counter
 	}
 	counter, _ := binary.Uvarint(value)
 	return uint32(counter)

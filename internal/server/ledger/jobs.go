@@ -4,6 +4,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Counter returns that of a device, or of a job's slot, after a recent epoch.
@@ -33,21 +34,53 @@ func (e *Epoch) CheckToken(t *format.TokenGrant, date uint64) error {
 	return e.State.CheckToken(&w, t, date)
 }
 
-// findOwedToJobs keeps each slot's last expired structure, which shows a job that has been away that it has lost the slot.
+// findOwedToJobs is findOwed for the slots. The last structure of each also shows a job that has been away that it has lost the slot.
 func (p *pruner) findOwedToJobs() error {
-	var last format.Stamp
+	var window []placedEpoch // the latest of one slot, oldest first
 	first := key(keyUnconfirmed, uint64(format.NewStamp(format.FirstJob, 0, 0)))
-	return p.each(first, key(keyUnconfirmed+1), func(k, value []byte) error {
-		var number uint64
-		if err := codec.Decode(value, integer(&number)); err != nil || number >= p.kept.floor() {
+	err := p.each(first, key(keyUnconfirmed+1), func(k, value []byte) error {
+		next := placedEpoch{place: format.Stamp(lastNumber(k))}
+		if err := codec.Decode(value, integer(&next.number)); err != nil || next.number >= p.kept.floor() {
 			return err
 		}
-		place := format.Stamp(lastNumber(k))
-		if place.Device() == last.Device() {
-			delete(p.unconfirmed, last)
+		if len(window) > 0 && window[0].place.Device() != next.place.Device() {
+			if err := p.keepUnheard(window); err != nil {
+				return err
+			}
+			window = nil
 		}
-		p.unconfirmed[place] = number
-		last = place
+		window = append(window[max(len(window)-wire.MaxWindow, 0):], next)
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return p.keepUnheard(window)
+}
+
+// A placedEpoch is the number of the epoch that holds the structure at a place.
+type placedEpoch struct {
+	place  format.Stamp
+	number uint64
+}
+
+// keepUnheard keeps those of a slot's structures whose results the signer of the last one did not know, or all if that one cannot be read.
+func (p *pruner) keepUnheard(window []placedEpoch) error {
+	var heard uint32
+	if len(window) > 1 {
+		last := window[len(window)-1]
+		e, i, err := p.find(last.place.Device(), last.place.Counter(), func(format.Stamp) (uint64, error) { return last.number, nil })
+		if err == nil {
+			heard = min(e.Counted[i].Structure.Settled, last.place.Counter()-1)
+		}
+		if err := p.pace(); err != nil {
+			return err
+		}
+	}
+	for _, s := range window {
+		if s.place.Counter() > heard {
+			p.unconfirmed[s.place] = s.number
+		}
+	}
+	return nil
 }

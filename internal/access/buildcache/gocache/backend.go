@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/rpc"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ const (
 	fetchMethod   = "Copier.Fetch"
 	publishMethod = "Copier.Publish"
 	ensureMethod  = "Copier.Ensure"
+	confirmMethod = "Copier.Confirm"
 	pingMethod    = "Copier.Ping"
 )
 
@@ -29,9 +29,10 @@ type Store interface {
 }
 
 // ServeBackend copies the entries that a front asks for, until its input or ctx ends.
-func ServeBackend(ctx context.Context, in io.Reader, out io.Writer, disk Disk, store Store) {
+// confirm waits until all results of the home are confirmed, and reports whether they are.
+func ServeBackend(ctx context.Context, in io.Reader, out io.Writer, disk Disk, store Store, confirm func() bool) {
 	server := rpc.NewServer()
-	server.Register(&Copier{ctx: ctx, disk: disk, store: store})
+	server.Register(&Copier{ctx: ctx, disk: disk, store: store, confirm: confirm})
 	// A read of in cannot be interrupted, but one of a pipe can.
 	calls, relayed := io.Pipe()
 	defer calls.Close()
@@ -52,9 +53,10 @@ type duplex struct {
 // A Copier is the RPC service of the back. The store warns of its own trouble, so
 // a call fails only if the back is ending, and then it should be made again.
 type Copier struct {
-	ctx   context.Context
-	disk  Disk
-	store Store
+	ctx     context.Context
+	disk    Disk
+	store   Store
+	confirm func() bool
 	// tampered ends all fetching, since each false block takes a second or more to give up on.
 	tampered atomic.Bool
 }
@@ -85,12 +87,7 @@ func (c *Copier) Publish(action ID, _ *bool) error {
 	if !found {
 		return nil
 	}
-	f, err := os.Open(c.disk.outputPath(entry.Output))
-	if err != nil {
-		return nil
-	}
-	defer f.Close()
-	c.store.Put(c.ctx, keyOf(action), f)
+	c.disk.read(entry.Output, func(output io.Reader) error { return c.store.Put(c.ctx, keyOf(action), output) })
 	return c.ctx.Err()
 }
 
@@ -99,6 +96,12 @@ func (c *Copier) Ensure(action ID, reply *bool) error {
 	if c.store.Wants(c.ctx, keyOf(action)) {
 		return c.Publish(action, reply)
 	}
+	return c.ctx.Err()
+}
+
+// Confirm says whether a job may report success.
+func (c *Copier) Confirm(_ ID, confirmed *bool) error {
+	*confirmed = c.confirm()
 	return c.ctx.Err()
 }
 

@@ -52,6 +52,27 @@ func (d Disk) get(action ID) (r record, found bool) {
 	return r, size == r.Size
 }
 
+// getIntact is get for an entry whose output still has the hash that names it. A crash or a bad disk can change one.
+func (d Disk) getIntact(action ID) (r record, found bool) {
+	if r, found = d.get(action); !found {
+		return r, false
+	}
+	return r, d.read(r.Output, func(output io.Reader) error {
+		_, err := io.Copy(io.Discard, output)
+		return err
+	}) == nil
+}
+
+// read gives use an output, which ends with an error unless it is intact.
+func (d Disk) read(output ID, use func(io.Reader) error) error {
+	f, err := os.Open(d.outputPath(output))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return use(buildcache.CheckHash(f, output.String()))
+}
+
 // markUsed keeps a file from being trimmed. Its size is -1 if it is gone.
 func markUsed(name string) (size int64, marked bool) {
 	info, err := os.Stat(name)

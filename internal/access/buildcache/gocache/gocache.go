@@ -5,10 +5,17 @@
 // The back, [ServeBackend], copies entries between that folder and the shared cache.
 // Only one process at a time holds a device's home, so the back may run in another
 // process. If that ends, the front starts a new back, and the build goes on.
+//
+// These stay true:
+//
+//   - An output leaves the local folder, for the go command or the shared cache, only if it has the hash that names it.
+//   - A job's go command succeeds only once a back has said that all results of its home are confirmed, for the
+//     folder may hold entries that an earlier or a concurrent command has fetched.
 package gocache
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -48,6 +55,7 @@ type server struct {
 	in      *bufio.Reader
 	working sync.WaitGroup
 	uploads chan struct{}
+	isUsed  bool // there has been a get or a put
 
 	mu  sync.Mutex
 	out *json.Encoder
@@ -64,7 +72,11 @@ func Serve(in io.Reader, out io.Writer, disk Disk, backend *Backend) error {
 	last, err := s.serveUntilClose()
 	s.working.Wait()
 	disk.Trim(keepUnused)
-	closeErr := backend.Close()
+	var unconfirmed error
+	if s.isUsed {
+		unconfirmed = backend.confirm()
+	}
+	closeErr := cmp.Or(backend.Close(), unconfirmed)
 	if last.Command == "close" {
 		s.send(response{ID: last.ID, Err: textOf(closeErr)})
 	}
@@ -107,6 +119,7 @@ func (s *server) serveUntilClose() (request, error) {
 		if err != nil {
 			return r, err
 		}
+		s.isUsed = true
 	}
 }
 
@@ -138,10 +151,10 @@ func (s *server) skipBlanks() error {
 
 func (s *server) get(r request) {
 	action := ID(r.ActionID)
-	entry, found := s.disk.get(action)
+	entry, found := s.disk.getIntact(action)
 	if !found {
 		s.backend.call(fetchMethod, action)
-		entry, found = s.disk.get(action)
+		entry, found = s.disk.getIntact(action)
 	}
 	if !found {
 		s.send(response{ID: r.ID, Miss: true})
@@ -157,7 +170,7 @@ func (s *server) get(r request) {
 // put answers once the entry is on the local disk, and uploads it in the background.
 func (s *server) put(r request) error {
 	action := ID(r.ActionID)
-	before, had := s.disk.get(action)
+	before, had := s.disk.getIntact(action)
 	entry, err := s.disk.put(action, r.OutputID, func(w io.Writer) (time.Time, error) { return time.Now(), s.copyBody(w, r.BodySize) })
 	if err != nil {
 		s.send(response{ID: r.ID, Err: err.Error()})

@@ -17,6 +17,9 @@ const idleAfter = 2 * time.Second
 
 var errStuck = errors.New("another process holds this device's home and does not answer")
 
+// ErrUnconfirmed fails the go command of a job.
+var ErrUnconfirmed = errors.New("the history that this job's build cache comes from is not confirmed: see above")
+
 // A Backend is the front's way to the back. It starts one when it is needed.
 type Backend struct {
 	// Run has [ServeBackend] serve the streams, here or in another process. If that
@@ -26,6 +29,8 @@ type Backend struct {
 	Patience time.Duration
 	// Warn is told when they stop waiting.
 	Warn func(error)
+	// IsJob says that the home works under a token.
+	IsJob bool
 
 	running  sync.WaitGroup
 	warning  sync.Once
@@ -49,21 +54,38 @@ type link struct {
 	stuck chan struct{} // is closed while a ping is overdue
 }
 
-// call returns when the back has done its work, or cannot.
-func (b *Backend) call(method string, action ID) {
+// call returns when the back has done its work, or cannot. Its reply is then false.
+func (b *Backend) call(method string, action ID) (reply bool) {
 	b.countCalls(1)
 	defer b.countCalls(-1)
 	for l := b.connect(); l != nil; l = b.connect() {
-		err := l.call(method, action)
+		reply, err := l.call(method, action)
 		if err == errStuck {
 			b.warning.Do(func() { b.Warn(err) })
 		}
 		if err == nil || err == errStuck {
-			return
+			return reply
 		}
 		l.Close()
 		<-l.ended
 	}
+	return false
+}
+
+// confirm returns nil if the go command may succeed.
+func (b *Backend) confirm() error {
+	if !b.IsJob {
+		return nil
+	}
+	b.mu.Lock()
+	if errors.Is(b.failure, client.ErrNoAnswer) { // the servers may be back
+		b.failure = nil
+	}
+	b.mu.Unlock()
+	if !b.call(confirmMethod, ID{}) {
+		return ErrUnconfirmed
+	}
+	return nil
 }
 
 func (b *Backend) countCalls(n int) {
@@ -158,16 +180,17 @@ func (b *Backend) Wait() {
 	}
 }
 
-func (l *link) call(method string, action ID) error {
+func (l *link) call(method string, action ID) (bool, error) {
 	if l.isStuck() {
-		return errStuck
+		return false, errStuck
 	}
 	stuck := l.whenStuck()
+	reply := new(bool)
 	select {
-	case err := <-l.start(method, action, new(bool)):
-		return err
+	case err := <-l.start(method, action, reply):
+		return *reply, err
 	case <-stuck:
-		return errStuck
+		return false, errStuck
 	}
 }
 

@@ -29,7 +29,7 @@ func (c *conductor) hireBuilders() {
 		}
 	}
 	for _, kind := range []string{"countersigned", "unattended"} {
-		made := c.as("bob", "", append([]string{"token", "create", "--ttl", "7d", "--" + kind}, dirs...)...)
+		made := c.as("bob", "", append([]string{"token", "create", "--shared-keys", "--ttl", "7d", "--" + kind}, dirs...)...)
 		check(made.err())
 		w := &worker{name: kind, job: Job{Role: Builder, Token: strings.TrimSpace(made.out), Address: c.network.addWorker(len(c.workers))}}
 		c.workers = append(c.workers, w)
@@ -106,7 +106,7 @@ func (t *thread) useCoveredBoards() {
 
 // revokeBusyToken revokes a token whose job is saving all the time.
 func (c *conductor) revokeBusyToken() {
-	made := c.admin("token", "create", floodDir, path.Dir(lockFile))
+	made := c.admin("token", "create", "--shared-keys", floodDir, path.Dir(lockFile))
 	id, _, _ := strings.Cut(c.admin("token", "list").out, " ")
 	home, err := client.NewJob(c.home("leaver-"+id), made.out, "leaver")
 	if !c.demand(ruleAdmin, "token create", errors.Join(made.err(), err)) {
