@@ -123,6 +123,9 @@ func (c *Client) nameOf(ctx context.Context, p *state.Policy, tags format.Path, 
 	if err := refusals[found.Status]; err != nil {
 		return "", err
 	}
+	if name := c.keys.token.knownName(tags); name != "" {
+		return name, nil
+	}
 	last := len(tags) - 1
 	zone, err := c.keys.zone(ctx, p, p.Zone(tags[:last]))
 	if err != nil {

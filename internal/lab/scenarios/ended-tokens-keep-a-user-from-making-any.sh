@@ -1,12 +1,6 @@
 #!/usr/bin/env bash
-# A device has made 1,024 long tokens, as a build machine or its thief may, and is revoked, which ends them all. The
-# user's other device is told "a user can have 1024 tokens at once: revoke some". But "token list" shows none, to him or
-# to an administrator, so nobody has an ID to revoke. That lasts until they expire, up to a year.
-# Breaks A99 (any user can make up to 1,024 tokens).
-# Cause: internal/core/state/token.go, createToken, sweeps only by expiry, and so counts tokens that a revocation
-# or a resume has ended, while client/token.go, workingTokens, hides those.
-# CONTROL=1 makes one fewer.
-# Open bug: expected to fail.
+# A device has made 1,024 long tokens, and is revoked, which ends them all. The user's other device can still make one. CONTROL=1
+# makes one fewer.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 as alice mkdir /out || exit 2

@@ -1,13 +1,6 @@
 #!/usr/bin/env bash
-# Two listeners are named and running, so tokens are countersigned. The servers give the jobs of a token a history of
-# their own. "ls" under that token rightly exits with 3. But "go build", with "forkguard cache go" as its cache, takes
-# its compiled packages from that unconfirmed history, and exits with 0.
-# Breaks A158 ("an unconfirmed job fails too"; docs/caches.md: "the go command fails at its end") and A105.
-# Cause: internal/cli/cache_go.go, runGoBackend, turns every exit code 3 into client.ErrNoAnswer, also that of
-# ErrNotCountersigned or ErrNotSealed, and Backend.Close in internal/access/buildcache/gocache takes that for a
-# harmless outage and returns nil.
-# CONTROL=1 has honest servers. Needs the go command, and root for a network namespace.
-# Open bug: expected to fail.
+# The servers give the jobs of a countersigned token a history of their own. A "go build" that takes packages from that history
+# fails, as "ls" does. CONTROL=1 has honest servers. Needs the go command, and root for a network namespace.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -n bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 ip link set lo up || exit 2

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# damaged file, and another user's build takes it as a verified hit: his program prints the wrong text. A153, A155.
-# Cause: Disk.get in internal/access/buildcache/gocache/disk.go checks only the size, and Publish in backend.go does not
-# compare the file with the hash in its own name. CONTROL=1 damages nothing.
-# Open bug: expected to fail.
+# A byte changes in an output in a writer's go-cache folder, and the shared entry is gone. "cache go" does not upload the damaged
+# file, so another user's build is right. CONTROL=1 damages nothing.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --users admin,ci,dev >/dev/null 2>&1 && as admin cache create /go --writers ci >/dev/null || exit 2
 mkdir $T/m; cd $T/m; printf 'module m\ngo 1.24\n' >go.mod; echo 'package main; func main() { println("price=1000") }' >m.go

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A100, A139; docs/tokens.md ("locks and leases included"). A job has mounted with a token. While Alice holds a lock in the token's directory,
-# the job's flock fails with "Permission denied" instead of waiting.
-# Cause: Lock.Test in client/lock.go asks who holds the lock with no path, and internal/core/state/token.go refuses a job a query outside its
-# directories. CONTROL=1: Alice has let go before the job asks.
-# Open bug: expected to fail.
+# While Alice holds a lock in a token's directory, a flock on a job's mount waits for it. CONTROL=1: Alice has let go before the
+# job asks.
 . "$(dirname "$0")/two.bash"
 as alice mkdir /d || exit 2; mount_as alice; mount_as bob
 TOKEN=$(as carol token create --ttl 1h /d 2>/dev/null) || exit 2

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A token is for two private directories. Its maker is taken out of the readers of the first. He still works in the
-# second, but his jobs are refused there too: "not a reader of this directory".
-# Breaks docs/tokens.md ("a job may do whatever the token's maker may do at that moment") and A109.
-# Cause: client/job.go, zoneOnTheWay, needs the newest keys of the token's first directory as a stand-in for the root's.
-# CONTROL=1 names the two directories in the other order.
-# Open bug: expected to fail.
+# A token is for two private directories. When its maker loses the first, his jobs still work in the second. CONTROL=1 names the
+# two directories in the other order.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 as alice group add release bob carol && as alice mkdir /keys && as alice mkdir /out || exit 2

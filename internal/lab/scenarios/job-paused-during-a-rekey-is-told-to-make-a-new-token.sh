@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A job starts during a "rekey", and is paused for 16 s while it waits for its keys. The rekey succeeds and the keys are
-# there, but the job fails with the refusal "the token has not been given the new keys: make a new token", which is false:
-# the same token works at once. Breaks A109 and A164 (a refusal is verified).
-# Cause: findForJob (client/tokenkeys.go) gives up by the clock, with no last look. CONTROL=1: the job is not paused.
-# Open bug: expected to fail.
+# A job starts during a "rekey", and is paused for 16 s while it waits for its keys. It finds them when it wakes. CONTROL=1: the
+# job is not paused.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 && as alice mkdir /out || exit 2
 token=$(as bob token create /out 2>$T/err) || { cat $T/err; exit 2; }

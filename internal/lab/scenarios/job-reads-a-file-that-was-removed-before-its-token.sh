@@ -1,11 +1,6 @@
 #!/usr/bin/env bash
-# Bob removes a secret from /out, and only then makes a read-only token for /out. A job's "log" says that earlier history
-# is older than the token. But "get -r --at EPOCH" with an earlier epoch fetches the secret, from honest nodes.
-# Breaks A103 and docs/tokens.md (honest nodes "show it no epoch from before the token was made").
-# Cause: internal/server/frontend/jobs.go, tokenAdmitsCall, holds only CallRecords against Token.Since, and not the
-# epochs of CallOldState or CallCompare.
-# CONTROL=1 asks for an epoch after the token.
-# Open bug: expected to fail.
+# Bob removes a secret from /out, and only then makes a token for /out. Nodes show its jobs no state from before that. CONTROL=1
+# asks for an epoch after the token.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 epoch() { as bob log $1 | awk '{ print $1; exit }'; }

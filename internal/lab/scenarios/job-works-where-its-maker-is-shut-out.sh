@@ -1,13 +1,6 @@
 #!/usr/bin/env bash
-# /team is for a group, and /team/out has readers of its own, as docs/tokens.md advises for a job's directory. Bob makes
-# a token for /team/out, and is then taken out of the group. He can no longer read or write anything in /team/out.
-# But new jobs under his token still read what colleagues save there afterwards, and overwrite their files.
-# Breaks A100 (a job can do only what its token's maker may do at that moment) and A83 (reaching a directory takes
-# being a reader of those above).
-# Cause: client/job.go, zoneOnTheWay, passes through a zone without asking whether the maker is its reader, and neither
-# the nodes (internal/core/state/token.go, TokenAdmits) nor apply ask about the zones above the nearest one.
-# CONTROL=1 takes him out of the readers of /team/out too.
-# Open bug: expected to fail.
+# /team is for a group, and /team/out has readers of its own. Once Bob is out of the group, the jobs of his token for /team/out
+# can neither read nor write there, as he cannot. CONTROL=1 takes him out of the readers of /team/out too.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 inner=everyone; [ -n "$CONTROL" ] && inner=@team

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# An administrator's "revoke" of an unrelated user is killed while it waits, after the revocation has been saved.
-# From then on every job of every token fails, after 15 s, with "make a new token". Her later commands neither finish
-# the work nor warn. Breaks A109 (jobs go on within seconds of a change of keys) and A82 (each change is atomic).
-# Cause: client/amend.go gives tokens the new keys (rekeyTokens) only after OutlastKeys, over 2 s after the amendment,
-# and nothing records that they are owed. Any error in between skips it too. CONTROL=1: the command is not killed.
-# Open bug: expected to fail.
+# An administrator's "revoke" is killed after the revocation has been saved. Her next command gives the tokens their new keys, and
+# their jobs go on. CONTROL=1: the command is not killed.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --users alice,bob,carol,dave >/dev/null 2>&1 && as alice mkdir /out || exit 2
 token=$(as bob token create /out 2>$T/err) || { cat $T/err; exit 2; }

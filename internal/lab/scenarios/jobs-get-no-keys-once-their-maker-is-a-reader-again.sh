@@ -1,12 +1,6 @@
 #!/usr/bin/env bash
-# Bob makes a token for a private directory, is taken out of its readers' group, and is put back. He reads and writes
-# there again, and the token is still listed, but every job of it hangs until --timeout and then blames healthy servers
-# ("no answer", exit 3). Breaks A109 (jobs go on within a few seconds of a change of keys), A99, and docs/tokens.md
-# (a job may do whatever its maker may do at that moment).
-# Likely cause, from the behaviour: the removal makes a key that the token rightly does not get, adding the reader
-# grants it only to his devices, and the job waits for a grant that never comes.
-# CONTROL=1 changes the keys with rekey instead.
-# Open bug: expected to fail.
+# Bob makes a token for a private directory, is taken out of its readers' group, and is put back. His jobs work there again, as he
+# does. CONTROL=1 changes the keys with rekey instead.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 job() { local h=$1; shift; FORKGUARD_TOKEN=$TOK "$FG" --timeout 15s --home $T/$h "$@"; }

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A job watches its token's directory, which has its own readers, as docs/tokens.md advises. Every line has a path such as
-# "/?/?/task", which leads nowhere, though the job named that directory itself. Breaks B44 and A172. Cause: pathDecrypter
-# (client/recent.go) decrypts even the watched path's names, and a job has no keys for the zone above its own.
-# CONTROL=1 gives the directory no readers of its own.
-# Open bug: expected to fail.
+# A job watches its token's directory, which has its own readers. The lines have whole paths, though the job has no keys for the
+# directories above. CONTROL=1 gives the directory no readers of its own.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 && as alice mkdir -p /ci/inbox || exit 2
 [ -n "${CONTROL:-}" ] || as alice rule set /ci/inbox --readers alice,bob || exit 2

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A job watches its token's directory, and a colleague moves a finished file into it. The watch prints nothing for that, and
-# ends with "the token does not cover that". Breaks B44 and A172. Cause: pathDecrypter.nameUnder in client/recent.go reads the
-# rename's old path to spell it, and isUnknowable does not take ErrOutsideToken for a name that should show as "?".
-# CONTROL=1 moves the file within the token's directory.
-# Open bug: expected to fail.
+# A job's watch reports a file that a colleague moves in from outside the token, and goes on. CONTROL=1 moves the file within the
+# token's directory.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 from=/staging/upload; [ -n "${CONTROL:-}" ] && from=/inbox/upload

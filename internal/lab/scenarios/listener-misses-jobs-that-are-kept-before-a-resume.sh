@@ -1,12 +1,6 @@
 #!/usr/bin/env bash
-# A listener is named and reachable. An administrator resumes, which ends all tokens. The servers keep one token's jobs on
-# a branch from before that. Job after job saves there and exits with 0, nobody else sees their files, and each sends its
-# receipt to the listener. The listener raises no alarm, and does not even warn.
-# Breaks A49 (a fork shows with nobody's help, unless the network blocks it or it is older than the first listener).
-# Cause: internal/device/gossip/checker.go, run, silently drops a datagram that stays Unplaced, as any of an earlier
-# generation does (internal/core/verify/placement.go). A short job makes no call, so no notes ever follow.
-# CONTROL=1 leaves out the resume. Needs root, for a network namespace.
-# Open bug: expected to fail.
+# An administrator resumes, and the servers keep one token's jobs on a branch from before that. Each job sends its receipt to the
+# listener, which says that the history may be forked. CONTROL=1 leaves out the resume. Needs root, for a network namespace.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -n bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 ip link set lo up || exit 2

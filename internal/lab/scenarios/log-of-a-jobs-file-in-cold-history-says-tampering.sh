@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# Once a job's save has become cold history, "log" and "purge" of that file accuse honest nodes of tampering (exit 4),
-# and so do those of a person's file in a directory that a job made. No fault is needed. Breaks B7, B43, B125 and B70.
-# Cause: pruning keeps only each job slot's last stamp (findOwedToJobs, internal/server/ledger/jobs.go), and coldEpochOf
-# (coldread.go) searches the vector, which counts no job. So lastChange (past.go) finds no epoch, and the trace skips it.
-# History is cold after 1 s here, for the default five minutes (WARM=5m WAIT=600). CONTROL=1: a device does the job's work.
-# Open bug: expected to fail.
+# "log" reads a job's saves once they are cold history, and accuses no honest node. History is cold after 1 s here, for the
+# default five minutes (WARM=5m WAIT=600). CONTROL=1: a device does the job's work.
 . "$(dirname "$0")/lib.bash"
 export FORKGUARD_DEV_WARM_HISTORY=${WARM:-1s}
 go build -o $T/traffic "$(dirname "$0")/programs/traffic/main.go" || exit 2

@@ -1,12 +1,6 @@
 #!/usr/bin/env bash
-# A countersigned job builds with "forkguard cache go", and nobody confirms the history that its hits came from. The
-# build is run again in that home, as a retry would be. It takes the same entries from the local folder, compiles
-# nothing, prints nothing and exits with 0, though that history is still unconfirmed.
-# Breaks A105 and A158 (a countersigned job exits with 0 only once its history is confirmed).
-# Cause: internal/access/buildcache/gocache keeps fetched entries whether or not Confirm succeeds, and a local hit starts
-# no back; internal/device/job.go, awaitAll, also forgets what earlier runs left unconfirmed.
-# CONTROL=1 has two colleagues' devices connected. Needs the go command.
-# Open bug: expected to fail.
+# Nobody confirms the history that a countersigned job's hits came from. A retry of the build in that home does not succeed on the
+# entries in the local folder. CONTROL=1 has two colleagues' devices connected. Needs the go command.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 as alice cache create /cache/go --writers bob || exit 2

@@ -1,8 +1,5 @@
 #!/usr/bin/env bash
-# `token create --ttl 90m` exits with "--ttl must be a positive time, such as 90m or 7d". The flag's help gives the same example.
-# Cause: internal/cli/token.go uses the parser of `retention`, which refuses "m" as ambiguous, and hides its message.
-# CONTROL=1 asks for 2h.
-# Open bug: expected to fail.
+# "token create" takes the --ttl that its help gives as an example. CONTROL=1 asks for 2h.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 && as alice mkdir /out || exit 2
 ttl=$("$FG" token create --help | sed -n 's/.*--ttl .*such as \([0-9a-z]*\) .*/\1/p')

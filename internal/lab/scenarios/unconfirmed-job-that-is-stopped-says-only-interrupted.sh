@@ -1,12 +1,6 @@
 #!/usr/bin/env bash
-# A countersigned job runs "cache serve", and nobody confirms what it was shown. When it is stopped, which takes a signal,
-# it prints only "interrupted" and exits with 1. Nothing says that the history was unconfirmed, or may be forked.
-# "mount" and "watch" do the same.
-# Breaks A108 and docs/caches.md ("It says so when it is stopped, and exits with code 3").
-# Cause: after a signal, internal/cli/exit.go takes nearly any error for the signal's doing, also that of Confirm, which
-# ran under a context of its own (confirming, in internal/cli/token.go).
+# Nobody confirms what a countersigned job's "cache serve" was shown. When a signal stops it, it says so and exits with 3.
 # CONTROL=1 uses an unattended token, and must then end with 0.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 kind=--countersigned want=3; [ -n "$CONTROL" ] && kind=--unattended want=0
