@@ -144,26 +144,23 @@ func (o *carryOver) ensureGroup(known format.GroupID) format.GroupID {
 // until narrowRules has run.
 func (o *carryOver) restoreRules(ctx context.Context, c *Client, acceptLost bool) error {
 	var exposed []string
-	for i := range o.branch.Known.Rules {
-		known := &o.branch.Known.Rules[i]
-		if known.Removed || !verify.LacksRule(o.before, known) {
-			continue
-		}
+	for _, known := range o.lostRules() {
 		reading, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: known.Path}}})
 		if err != nil {
 			return err
 		}
 		dir := &reading.Found[0]
 		isThere := dir.Status == format.OK && dir.Entry.Kind == format.Dir
-		if isThere && o.restoreRule(known, dir.Tree == format.Hash{}) {
+		if isThere && o.restoreRule(&known, dir.Tree == format.Hash{}) {
 			continue
 		}
-		wasCutOff := !isThere && i >= len(o.branch.Common.Rules) // along with its directory
+		wasCutOff := !isThere && int(known.ID) >= len(o.branch.Common.Rules) // along with its directory
 		if o.usurped && !wasCutOff {
 			return because(ErrInvalid, "%s has amended this history, and rule %d cannot be set again there: have the servers show a history from before that",
 				o.before.DeviceName(o.branch.UnauthorizedAdmins[0]), known.ID)
 		}
-		if known.Readers == nil && known.Chain == 0 {
+		isScratchAgain := isThere && o.isScratchAgain(&known)
+		if known.Readers == nil && known.Chain == 0 && !isScratchAgain {
 			continue
 		}
 		name, err := c.spell(ctx, o.before, known.Path)
@@ -171,7 +168,10 @@ func (o *carryOver) restoreRules(ctx context.Context, c *Client, acceptLost bool
 			return err
 		}
 		state := "is gone"
-		if isThere {
+		switch {
+		case isScratchAgain:
+			state = "is scratch and holds files"
+		case isThere:
 			state = "holds files"
 		}
 		exposed = append(exposed, fmt.Sprintf("%q (rule %d) %s", name, known.ID, state))
@@ -182,8 +182,34 @@ func (o *carryOver) restoreRules(ctx context.Context, c *Client, acceptLost bool
 	return nil
 }
 
-// restoreRule reports whether it could restore all of a rule. Only an empty directory can
-// get readers of its own or protection. Any other that had them is left with no writers.
+// lostRules returns the rules that the branch needs to keep its directories as private, protected and lasting as they were.
+func (o *carryOver) lostRules() (lost []format.Rule) {
+	had := o.branch.Known
+	for _, known := range had.Rules {
+		if !known.Removed && (verify.LacksRule(o.before, &known) || o.isScratchAgain(&known)) {
+			lost = append(lost, known)
+		}
+	}
+	for _, r := range o.before.Rules[:len(o.branch.Common.Rules)] {
+		above := had.Rule(r.Path)
+		wasRemoved := len(above.Path) < len(r.Path)
+		if r.Scratch && !r.Removed && wasRemoved && !above.Scratch {
+			r.Scratch = false
+			lost = append(lost, r)
+		}
+	}
+	return lost
+}
+
+// isScratchAgain reports whether a directory has ceased to be scratch on the administrator's side alone.
+func (o *carryOver) isScratchAgain(known *format.Rule) bool {
+	governing := o.before.Rule(known.Path)
+	wasMadeScratchHere := len(governing.Path) == len(known.Path) && !o.branch.Common.Rule(known.Path).Scratch
+	return governing.Scratch && !known.Scratch && !wasMadeScratchHere
+}
+
+// restoreRule reports whether it could restore all of a rule. Only an empty directory is sure to be able to get
+// readers of its own or protection, or to cease to be scratch. Any other that needs to is left with no writers.
 func (o *carryOver) restoreRule(known *format.Rule, isEmpty bool) bool {
 	governing := o.before.Rule(known.Path)
 	hasRule := len(governing.Path) == len(known.Path)
@@ -191,18 +217,22 @@ func (o *carryOver) restoreRule(known *format.Rule, isEmpty bool) bool {
 		return false
 	}
 	next := format.Rule{ID: format.RuleID(len(o.Rules)), Path: known.Path, Writers: format.UserSet{Everyone: true}, Scratch: known.Scratch}
+	if hasRule {
+		next.Writers = governing.Writers
+	}
 	switch {
 	case isEmpty:
 		if known.Readers != nil || hasRule && governing.Readers != nil {
 			next.Readers = o.before.Zone(known.Path).Readers
 		}
 		return o.putRule(next, known.Chain > 0 || governing.Chain > 0) == nil
-	case known.Readers == nil && known.Chain == 0:
+	case known.Readers == nil && known.Chain == 0 && !o.isScratchAgain(known):
 		return o.putRule(next, false) == nil
 	case hasRule:
 		o.Rules[governing.ID].Writers = format.UserSet{}
 	default:
 		next.Writers = format.UserSet{}
+		next.Scratch = next.Scratch || governing.Scratch
 		o.Rules = append(o.Rules, next)
 	}
 	return false
@@ -221,7 +251,29 @@ func (o *carryOver) narrowRules() {
 		if r.Readers != nil {
 			r.Readers = new(o.narrow(*r.Readers, had.Zone(r.Path).Readers))
 		}
+		if r.Chain > 0 {
+			o.fitProtected(&r.Writers, fmt.Sprint("writers-of-rule-", r.ID))
+			o.fitProtected(r.Readers, fmt.Sprint("readers-of-rule-", r.ID))
+		}
 	}
+}
+
+// fitProtected puts the users of a set that is too long for a protected directory into a new group. The set may be nil.
+func (o *carryOver) fitProtected(s *format.UserSet, stem string) {
+	if s == nil || len(s.Users)+len(s.Groups) <= format.MaxProtectedSet {
+		return
+	}
+	name := stem
+	for n := 2; slices.ContainsFunc(o.Groups, func(g format.Group) bool { return g.Name == name }); n++ {
+		name = fmt.Sprint(stem, "-", n)
+	}
+	group := o.addGroup(name)
+	for i := range o.Users {
+		if u := &o.Users[i]; o.Contains(s, u.ID) {
+			u.Groups = append(slices.Clip(u.Groups), group)
+		}
+	}
+	*s = format.UserSet{Groups: []format.GroupID{group}}
 }
 
 // narrow returns those who are both in s and in a set of the administrator's policy.

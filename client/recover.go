@@ -160,6 +160,7 @@ func (c *Client) listCutOff(ctx context.Context, next *device.Device, amendments
 		all.forkPoint.earlier = all.sharedWithEarlier(&previous)
 	}
 	all.add(markGaps(records, gaps, isCutOff), all.forkPoint.generation)
+	all.forgetPurged(c.device.KnownPolicy())
 	if err := c.writeCutOffs(&all); err != nil {
 		return false, err
 	}

@@ -43,6 +43,9 @@ func (u user) take(step string) error {
 		return u.GiveSavesOneTime()
 	case "write":
 		return u.try(u.file(name, words[2]))
+	case "large": // which the device does not keep, and which is lost with the servers
+		_, err := u.WriteFile(u.ctx, name, make([]byte, 100<<10))
+		return err
 	case "create":
 		return u.try(client.Check("/docs"), u.file(name, words[2]).IfAbsent())
 	case "symlink":
@@ -318,6 +321,31 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		"a colleague who had changed no names": {
 			common: "write f 0", aliceCut: "write g 1; mkdir d", daveCut: "write f one; write new two; mv new f; write h three; rm h",
 			want: "f=two",
+		},
+		"a rewrite whose contents are lost": {
+			common: "write f 0", daveCut: "write f; large f", want: "f=0", left: 2,
+		},
+		"the same, after a whole save": {
+			common: "write f 0", daveCut: "write f one; write f; large f", want: "f.cut-off=one f=0", left: 2,
+		},
+		"the same, before a whole save": {
+			common: "write f 0", daveCut: "write f; large f; write f two", want: "f=two", left: 2,
+		},
+		"a removal that made way for lost contents": {
+			common: "write f 0; write g 1", daveCut: "rm f; rm g; large f; large new; mv new g", want: "f=0 g=1", left: 5,
+		},
+		"the same, where they come with their directory": {
+			common: "mkdir d; write d/f 0; mkdir new", daveCut: "rm d/f; rm d; large new/f; mv new d", want: "d/ d/f=0 new/", left: 4,
+		},
+		"a file that moves between its truncation and its lost contents": {
+			common: "mkdir d; write d/f 0", daveCut: "write d/f; mv d e; large e/f", want: "d/ d/f=0", left: 3,
+		},
+		"files in place of those that a colleague had moved": {
+			common: "write f 0; write g 1; write h 2; write i 3", aliceCut: "mv f f1; mv g g1; mv h h1; write f draft",
+			daveCut: "write g dave; mv i h; rm f", want: "f=0 g.cut-off=1 g=dave h.cut-off=2 h=3", left: 1,
+		},
+		"files that a colleague may have copied": {
+			common: "write f 0; write g 1", aliceCut: "large copy", daveCut: "write g dave; rm f", want: "f=0 g.cut-off=1 g=dave", left: 1,
 		},
 		"names that a colleague had freed": {
 			common:   "write a 0; write b 0; write c 0; write s 1; write t 2; write l 0; ln l twin; mkdir d; write d/f 0; mkdir e",

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -141,9 +142,9 @@ func (c *Client) Resume(ctx context.Context, head Head, progress func()) (*Recov
 	return c.root().Resume(ctx, Resumption{Head: head, AcceptLostRules: acceptsLostRules(ctx)}, progress)
 }
 
-// ErrLostRule means that a history lacks the rule of a private or protected directory, and that
-// the rule cannot be set again there, because the directory holds files or is gone.
-var ErrLostRule = errors.New("a private or protected directory would be open to everyone on this history")
+// ErrLostRule means that a history lacks the rule of a private or protected directory, or of one that has ceased to be scratch,
+// and that the rule cannot be set again there, because the directory holds files or is gone.
+var ErrLostRule = errors.New("on this history a private or protected directory would be open to everyone, or an ordinary one scratch")
 
 type acceptLostRulesKey struct{}
 
@@ -225,6 +226,9 @@ func (r *Root) isPrepared(p *state.Policy, head Head) bool {
 // It always ends with a new amendment, whose place pins the history that the generation's charter then names.
 func (r *Root) prepareGeneration(ctx context.Context, on *Client, choice Resumption) error {
 	c := r.client
+	if on.device.KnownPolicy().Charter == nil && c.device.Charter() == nil && slices.ContainsFunc(r.keys.Files, isFile) {
+		return errUnknownCharter
+	}
 	if on != c {
 		if err := r.takeOffice(ctx, on); err != nil {
 			return err
@@ -247,6 +251,15 @@ func (r *Root) prepareGeneration(ctx context.Context, on *Client, choice Resumpt
 		return err
 	}
 	return r.firstCharter(ctx, on)
+}
+
+// One key does not say which others stood beside it, and new keys would shut out every device that knows the true ones.
+var errUnknownCharter = because(ErrInvalid, `a root key was given, but this history and this device are both from before "root init": `+
+	"let an administrator whose device has worked since then resume")
+
+func isFile(name string) bool {
+	_, err := os.Stat(name)
+	return err == nil
 }
 
 // takeOffice is for a history from before the device was an administrator's.
@@ -488,6 +501,7 @@ func facts(p *state.Policy) map[string]bool {
 		rule := fmt.Sprintf("rule %d (path %.8s, %d deep)", r.ID, format.SumOf(format.DomainRecord, &r.Path), len(r.Path))
 		say(!r.Removed, "%s has writers %v", rule, namesOf(p, &r.Writers))
 		say(!r.Removed && r.Chain > 0, "%s is protected", rule)
+		say(!r.Removed && r.Scratch, "%s is scratch", rule)
 		if r.Readers != nil {
 			say(!r.Removed, "%s has readers %v", rule, namesOf(p, r.Readers))
 		}

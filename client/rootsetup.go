@@ -21,7 +21,7 @@ type FirstRootKeys struct {
 	File string
 	// Passphrase, unless nil, is asked for the one that File is to have.
 	Passphrase func() ([]byte, error)
-	// RecoveryFile is for the recovery key, which has no passphrase.
+	// RecoveryFile is for the recovery key, which has no passphrase there. Beside the home it has that of File.
 	RecoveryFile string
 	// ShowRecovery, unless nil, is given the recovery key, which is then written nowhere.
 	ShowRecovery func(key string) error
@@ -56,11 +56,14 @@ func (f *FirstRootKeys) make(dir home.Dir) (*firstKeys, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.ShowRecovery == nil {
-		made.recoveryFile, err = writeRootKey(dir, cmp.Or(f.RecoveryFile, rootkey.Beside(beside, ".recovery-key")), recovery, nil)
-	} else {
+	switch {
+	case f.ShowRecovery != nil:
 		text, _ := keyfile.Root.Encode(recovery, nil) // only a passphrase can fail
 		err = f.ShowRecovery(string(text))
+	case f.RecoveryFile != "":
+		made.recoveryFile, err = writeRootKey(dir, f.RecoveryFile, recovery, nil)
+	default:
+		made.recoveryFile, err = writeRootKey(dir, rootkey.Beside(beside, ".recovery-key"), recovery, passphrase)
 	}
 	if err != nil {
 		made.discard()

@@ -7,7 +7,7 @@ Until another backup was made, a restore would have lacked the block.
 
 **Fix** (`compact` in `internal/server/backup/backup.go`). The backup fails, says how many blocks were damaged, and says to run it again. That run fetches them. All else in the backup is up to date and can be restored.
 
-**Test.** `TestABackupThatDropsADamagedBlockSaysSoAndTheNextFetchesIt`.
+**Test.** `TestABackupThatFindsADamagedBlockSaysSoAndFetchesIt`, since [every run reads all blocks](a-backup-with-holes-exited-with-0.md).
 
 **Cost.** The operator must run the backup once more.
 

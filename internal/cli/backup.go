@@ -24,7 +24,8 @@ func newNodeBackup(a *app) *cobra.Command {
 		Use:   "backup DIR BACKUP",
 		Short: "Copy the whole running cluster into a folder",
 		Long: `Copy all of the cluster that the node in DIR belongs to into the folder BACKUP,
-while it works. If BACKUP holds an earlier backup, only new blocks are fetched.
+while it works. If BACKUP holds an earlier backup, that is read and verified,
+and only new and damaged blocks are fetched.
 
 A backup holds no key. Keep the genesis and each node's key and node.toml too.`,
 		Example: "  forkguard node backup /var/lib/forkguard /mnt/backup/forkguard",
@@ -79,6 +80,9 @@ func (a *app) backupCommand(do func(*serve.Config, context.Context, string, func
 func (a *app) warnOfWhatIsMissing(s backup.Summary) {
 	if s.Lacks != "" {
 		a.say("forkguard: warning: the backup lacks a part of the history: %s", s.Lacks)
+	}
+	if s.Damaged > 0 {
+		a.say("forkguard: warning: the backup's disk had damaged %s; those that it needs were fetched again", count(int(s.Damaged), "block"))
 	}
 	if s.Missing > 0 {
 		a.say("forkguard: warning: %s could not be had; 'forkguard check' says if any file lacks one", count(int(s.Missing), "block"))

@@ -204,8 +204,8 @@ name only once all of it has been verified.
 
 With -r, LOCAL comes to hold all that PATH held at one moment. Nothing is written
 outside LOCAL. Modes and times are kept, except the set-id bits of files. A folder
-that is there already gains no permission. An entry that cannot be fetched is
-named, the others are fetched, and the exit code is 1. Zeros become holes.
+that is there already is opened to nobody but its owner. An entry that cannot be
+fetched is named, the others are fetched, and the exit code is 1. Zeros become holes.
 
 A PATH that ends in a slash follows symlinks, as in "get -r /www/latest/ site".
 Nothing is written in a device's home, a node's folder or a mount of Forkguard

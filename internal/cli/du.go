@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"maps"
 	"path"
 	"slices"
@@ -33,7 +34,7 @@ func newDu(a *app) *cobra.Command {
 				return err
 			}
 			if asJSON {
-				return printJSONLine(a.stdout, usage)
+				return printJSONLine(a.stdout, usageInJSON(usage))
 			}
 			rows := [][]string{{"BYTES", "FILES", "OF"}}
 			switch {
@@ -52,6 +53,29 @@ func newDu(a *app) *cobra.Command {
 	cmd.Flags().BoolVarP(&summary, "summarize", "s", false, "print only the total")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object, with exact sizes")
 	return cmd
+}
+
+type jsonTreeUsage struct {
+	client.TreeUsage
+	ByDir map[string]jsonDirUsage `json:"directories"`
+}
+
+type jsonDirUsage struct {
+	client.Usage
+	RawName []byte `json:"name_base64,omitempty"`
+}
+
+// usageInJSON gives a name that is not UTF-8 a key with a slash, which no other has.
+func usageInJSON(usage client.TreeUsage) jsonTreeUsage {
+	dirs := map[string]jsonDirUsage{}
+	for name, u := range usage.ByDir {
+		raw := unlessUTF8(name)
+		if raw != nil {
+			name += "/" + base64.StdEncoding.EncodeToString(raw)
+		}
+		dirs[name] = jsonDirUsage{u, raw}
+	}
+	return jsonTreeUsage{usage, dirs}
 }
 
 func largestFirst(parts map[string]client.Usage, dir string) (rows [][]string) {

@@ -136,7 +136,7 @@ type hostMount interface {
 
 // afterDeferred makes a job come after what this home's mounts have deferred, and under the locks of one that is running.
 func (a *app) afterDeferred(do job) job {
-	if a.offline {
+	if a.offline || a.recovering {
 		return do
 	}
 	return func(ctx context.Context, c *client.Client) error {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount"
 )
 
 func init() { register(groupTrust, newResume, newRecover) }
@@ -47,11 +49,13 @@ has reason to doubt, since the files could then be forged. If you have restored 
 backup of your own, or have checked the files, give --accept-unaudited.
 
 It refuses if a private or protected directory has lost its rule, and holds files
-or is gone, since only an empty one can get such a rule. With --accept-lost-rules
-it goes on, and leaves those that hold files with no writers. Set their rules again
-before anybody recovers.`,
+or is gone, since only an empty one can get such a rule. So it does if a directory
+that holds files would be scratch again. With --accept-lost-rules it goes on, and
+leaves those that hold files with no writers. Set their rules again before anybody
+recovers.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			a.recovering = true
 			if len(args) == 0 {
 				return a.aloneWithRoot(cmd, &keys, a.survey)
 			}
@@ -79,7 +83,7 @@ before anybody recovers.`,
 	keys.addTo(cmd)
 	// For the gains of these two, and why they are off, see Client.ResumeUnaudited and client.AcceptLostRules.
 	cmd.Flags().BoolVar(&choice.AcceptUnaudited, "accept-unaudited", false, "go on from a history whose expired part may be forged")
-	cmd.Flags().BoolVar(&choice.AcceptLostRules, "accept-lost-rules", false, "go on although a private or protected directory has lost its rule")
+	cmd.Flags().BoolVar(&choice.AcceptLostRules, "accept-lost-rules", false, "go on although a directory is no longer private or protected, or is scratch again")
 	return cmd
 }
 
@@ -123,6 +127,7 @@ it meets a version that yours may not have replaced, it keeps both and says so.
 The one that does not get the name goes beside it, as NAME.cut-off.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			a.recovering = true
 			err := a.alone(cmd, func(ctx context.Context, c *client.Client) error {
 				r, err := c.Recover(ctx)
 				if errors.Is(err, client.ErrNoResume) {
@@ -173,6 +178,9 @@ func (a *app) reportRecovery(c *client.Client, r *client.Recovery, advise bool) 
 		}
 	}
 	list, err := c.CutOff()
+	if r != nil && (len(list) > 0 || r.Forgotten || err != nil) {
+		err = errors.Join(err, mount.KeepDeferredReplacements(a.home, slog.New(warnings{a})))
+	}
 	if len(list) > 0 && advise {
 		a.say("Cut off, until 'forkguard recover --save-again' or '--forget': %s.", count(len(list), "change"))
 	} else if len(list) > 0 {
@@ -204,7 +212,7 @@ func (a *app) saveAgain(ctx context.Context, c *client.Client) error {
 		switch {
 		case x.Kept == "":
 		case x.Op != "remove" && at != x.Path && at != x.To:
-			a.say("%s has been changed since, so yours is %s", printable(x.Kept), printable(at))
+			a.say("%s keeps its version, so yours is %s", printable(x.Kept), printable(at))
 		default:
 			a.say("%s: another version is kept as %s", describeCutOff(x), printable(x.Kept))
 		}

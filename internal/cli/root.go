@@ -51,6 +51,7 @@ type app struct {
 	stays      bool   // it runs until it is signalled
 	brief      bool   // it stays only while a build needs it, and starts again if it or its host has to end
 	swapsNotes bool   // it is note or compare, which end soon whatever the servers do
+	recovering bool   // what a mount has deferred must wait for it
 	solitary   bool   // it takes no guests at all
 	offline    bool   // it can do without servers, so it does not wait for them at the end
 

@@ -151,7 +151,11 @@ func (a *app) firstKeys(f *firstKeysFlags) client.FirstRootKeys {
 	first.Made = func(file, recoveryFile string) {
 		a.say("The root key is in %s. It is needed to add a node or an administrator's device, and to resume.", file)
 		if recoveryFile != "" {
-			a.say("The recovery key is in %s, with no passphrase. MOVE IT to another machine: whoever has either key can read everything.", recoveryFile)
+			protection := "with no passphrase"
+			if f.recoveryFile == "" && os.Getenv(rootPassphraseVariable) != "" {
+				protection = "under the same passphrase"
+			}
+			a.say("The recovery key is in %s, %s. MOVE IT to another machine: whoever has either key can read everything.", recoveryFile, protection)
 		}
 	}
 	return first

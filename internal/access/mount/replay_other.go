@@ -11,3 +11,6 @@ import (
 
 // SaveDeferred does nothing where there are no mounts.
 func SaveDeferred(context.Context, *client.Client, string, *slog.Logger) error { return nil }
+
+// KeepDeferredReplacements does nothing where there are no mounts.
+func KeepDeferredReplacements(string, *slog.Logger) error { return nil }

@@ -99,8 +99,8 @@ type madeDir struct {
 }
 
 // GetTree copies the directory name, as the view shows it, into the local
-// directory. It fetches no file that is the same there, and gives no directory that is
-// there already a permission that it lacked.
+// directory. It fetches no file that is the same there, and opens no directory that is
+// there already to anybody but its owner.
 func GetTree(ctx context.Context, c *client.Client, view *client.View, name, local string, options Options) error {
 	isSync := options.IsSet()
 	options = options.withDefaults()
@@ -129,6 +129,7 @@ func GetTree(ctx context.Context, c *client.Client, view *client.View, name, loc
 		g.deleteExtras()
 		g.wait()
 	}
+	g.discardSuccessors()
 	// Filling a directory changes its time, and needs the right to write to it.
 	for _, dir := range slices.Backward(g.dirs) {
 		err := onDisk(g.observer, func() error { return g.finishDir(dir) }) // even after a failure
@@ -248,7 +249,7 @@ func (g *getter) getEntry(dir string, siblings *siblings, info *client.Info, may
 	case old == nil || !old.IsDir():
 		g.file(info.Size, func() error { return g.getLeaf(local, info, old) })
 	case g.deletes(local, true):
-		g.addExtra(localExtra{local: local, successor: info})
+		g.file(info.Size, func() error { return g.stageSuccessor(local, info) })
 	default:
 		return &fs.PathError{Op: "write", Path: g.path(local), Err: syscall.EISDIR}
 	}
@@ -312,6 +313,8 @@ func (g *getter) finishDir(dir madeDir) error {
 		g.ifKept("mode", dir.local, g.root.Chmod(dir.local, dir.mode)))
 }
 
-// narrowest returns the mode that allows only what both do. The sticky bit is the
-// one that allows less when it is set.
-func narrowest(a, b fs.FileMode) fs.FileMode { return a&b&modeBits | (a|b)&fs.ModeSticky }
+// narrowest returns the saved mode, less what the local one denies to others than the owner. The sticky
+// bit is the one that allows less when it is set.
+func narrowest(saved, local fs.FileMode) fs.FileMode {
+	return saved&(local|0o700)&modeBits | (saved|local)&fs.ModeSticky
+}

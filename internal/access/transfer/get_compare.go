@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -26,6 +27,9 @@ func (g *getter) getLeaf(local string, info *client.Info, old fs.FileInfo) error
 		err = g.place(g.ctx, local, g.client.OpenInfo(*info))
 	} else if old != nil {
 		err = onDisk(g.observer, func() error { return g.checkReplaceable(local) })
+	}
+	if errors.Is(err, errNewer) {
+		return nil
 	}
 	if err == nil {
 		g.Report(newChange(action, local, info.Mode, info.Size))
@@ -91,6 +95,9 @@ func (g *getter) keepFile(local string, info *client.Info, old fs.FileInfo) (boo
 		err = onDisk(g.observer, func() error {
 			if err := g.checkReplaceable(local); err != nil {
 				return err
+			}
+			if now, err := g.root.Lstat(local); err != nil || !os.SameFile(now, old) || !now.ModTime().Equal(old.ModTime()) {
+				return &fs.PathError{Op: "write", Path: g.path(local), Err: errChangedMeanwhile}
 			}
 			return cmp.Or(g.ifKept("mode", local, file.Chmod(mode)), g.ifKept("time", local, g.setModTime(local, info.ModTime)))
 		})

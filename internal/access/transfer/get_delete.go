@@ -17,6 +17,7 @@ import (
 type localExtra struct {
 	local     string
 	successor *client.Info
+	staged    string   // where that waits
 	alike     []string // saved names that some disk takes for its own
 }
 
@@ -80,9 +81,39 @@ func (g *getter) deleteExtras() {
 			case !isGone:
 				return &fs.PathError{Op: "write", Path: g.path(extra.local), Err: errHoldsMore}
 			}
-			g.file(extra.successor.Size, func() error { return g.getLeaf(extra.local, extra.successor, nil) })
-			return nil
+			return g.installSuccessor(extra)
 		})
+	}
+}
+
+// stageSuccessor fetches a file that is to take the place of a folder.
+func (g *getter) stageSuccessor(local string, info *client.Info) (err error) {
+	extra := localExtra{local: local, successor: info}
+	if !g.DryRun {
+		extra.staged, err = g.stage(g.ctx, local, g.client.OpenInfo(*info))
+	}
+	if err == nil {
+		g.addExtra(extra)
+	}
+	return err
+}
+
+func (g *getter) installSuccessor(extra localExtra) error {
+	if !g.DryRun {
+		if err := g.install(extra.staged, extra.local, extra.successor); err != nil {
+			return err
+		}
+	}
+	g.Report(newChange(Create, extra.local, extra.successor.Mode, extra.successor.Size))
+	return nil
+}
+
+// discardSuccessors removes those that have not got their names.
+func (g *getter) discardSuccessors() {
+	for _, extra := range g.extras {
+		if extra.staged != "" {
+			g.discard(extra.staged)
+		}
 	}
 }
 

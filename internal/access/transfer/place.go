@@ -33,38 +33,69 @@ type target struct {
 
 func (t *target) path(name string) string { return strings.TrimSuffix(t.root.Name(), "/") + "/" + name }
 
-// place writes f under a temporary name, and gives it its own only when it is
-// whole. Renaming also replaces a symlink at that name instead of following it.
+// place writes f under a temporary name, and gives it its own only when it is whole.
 func (t *target) place(ctx context.Context, name string, f *client.File) error {
-	err := t.tryToPlace(ctx, name, f)
-	if errors.Is(err, syscall.ENOSPC) && t.client.MakeRoom(f.Info().Size) {
-		t.Observer.Found(f.Info().Size)
-		err = t.tryToPlace(ctx, name, f)
+	temp, err := t.stage(ctx, name, f)
+	if err != nil {
+		return err
 	}
-	return err
+	return t.install(temp, name, new(f.Info()))
 }
 
-func (t *target) tryToPlace(ctx context.Context, name string, f *client.File) error {
+// stage writes f beside name, and returns where.
+func (t *target) stage(ctx context.Context, name string, f *client.File) (temp string, err error) {
+	temp = filepath.Join(filepath.Dir(name), partialPrefix+rand.Text())
+	err = t.tryToStage(ctx, temp, name, f)
+	if errors.Is(err, syscall.ENOSPC) && t.client.MakeRoom(f.Info().Size) {
+		t.Observer.Found(f.Info().Size)
+		err = t.tryToStage(ctx, temp, name, f)
+	}
+	return temp, err
+}
+
+func (t *target) tryToStage(ctx context.Context, temp, name string, f *client.File) error {
 	if err := onDisk(t.Observer, func() error { return t.checkReplaceable(name) }); err != nil {
 		return err
 	}
-	temp := filepath.Join(filepath.Dir(name), partialPrefix+rand.Text())
 	var err error
 	if f.Info().Mode.Type() == fs.ModeSymlink {
 		err = onDisk(t.Observer, func() error { return t.link(temp, name, f.Info()) })
 	} else {
 		err = t.write(ctx, temp, name, f)
 	}
-	err = onDisk(t.Observer, func() error {
-		if err == nil {
-			err = t.root.Rename(temp, name)
-		}
-		if err != nil {
-			t.root.Remove(temp)
-		}
-		return err
-	})
+	if err != nil {
+		t.discard(temp)
+	}
 	return t.explain(err, temp, name)
+}
+
+var errNewer = errors.New("the local file is newer")
+
+// install gives a staged file its name. Renaming replaces a symlink there instead of following it.
+func (t *target) install(temp, name string, info *client.Info) error {
+	err := onDisk(t.Observer, func() error {
+		if t.hasNewer(name, info) {
+			return errNewer
+		}
+		return t.root.Rename(temp, name)
+	})
+	if err != nil {
+		t.discard(temp)
+	}
+	return t.explain(err, temp, name)
+}
+
+// hasNewer reports whether Update keeps what is at name now.
+func (t *target) hasNewer(name string, info *client.Info) bool {
+	if !t.Update || !info.Mode.IsRegular() {
+		return false
+	}
+	now, err := t.root.Lstat(name)
+	return err == nil && now.Mode().IsRegular() && now.ModTime().After(info.ModTime)
+}
+
+func (t *target) discard(temp string) {
+	onDisk(t.Observer, func() error { return t.root.Remove(temp) })
 }
 
 // explain puts a file's name in its error, in place of the temporary one.
@@ -78,7 +109,7 @@ func (t *target) explain(err error, temp, name string) error {
 	if errors.Is(err, client.ErrTampering) {
 		return lostBlock{fmt.Errorf("%s: %w", t.path(name), err)}
 	}
-	if errors.Is(err, client.ErrGarbled) {
+	if errors.Is(err, client.ErrGarbled) || errors.Is(err, client.ErrExpired) {
 		return fmt.Errorf("%s: %w", t.path(name), err)
 	}
 	return err

@@ -46,6 +46,7 @@ type edit struct {
 	changes []client.Change
 	creates bool
 	report  *Change // once it is saved
+	basis   *basis  // nil if it is right whatever the entry holds
 }
 
 // PutTree makes the directory name hold all that the local directory does. It
@@ -86,6 +87,7 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, options 
 	if p.mayDelete(len(p.extras)) {
 		p.saveAll(p.deleteExtras)
 	}
+	p.discardSuccessors()
 	p.saveAll(p.setTimes)
 	if p.stale[name] && !p.DryRun {
 		p.do(func() error { return p.setTop(name, info) })
@@ -200,7 +202,8 @@ func (p *putter) save(batch []edit) {
 	var changes []client.Change
 	batch = slices.DeleteFunc(slices.Clone(batch), func(e edit) bool { return p.isInRefused(e.name) })
 	for _, e := range batch {
-		changes = append(changes, e.changes...)
+		changes = append(changes, e.basis.guard(e.changes[0]))
+		changes = append(changes, e.changes[1:]...)
 	}
 	if len(changes) == 0 || p.ctx.Err() != nil {
 		return
@@ -223,10 +226,23 @@ func (p *putter) save(batch []edit) {
 	case half > 0:
 		p.save(batch[:half])
 		p.save(batch[half:])
+	case batch[0].basis.isRefuted(err):
+		p.do(func() error { return p.reconsider(batch[0]) })
 	default:
 		p.refused[batch[0].name] = batch[0].creates
-		p.leaveOut(err)
+		p.leaveOut(naming(batch[0].name, err))
 	}
+}
+
+// naming puts an entry's name in its refusal, which may have a temporary one.
+func naming(name string, err error) error {
+	failed, ok := err.(*client.Error)
+	if !ok {
+		return err
+	}
+	named := *failed
+	named.Path = name
+	return &named
 }
 
 // isInRefused reports whether an entry, or a directory above it, has been left out already.
@@ -239,21 +255,36 @@ func (p *putter) isInRefused(name string) bool {
 	return false
 }
 
-// enqueue adds a change that creates an entry, in place of old if there is one. Any
-// other names of old keep what they have: the local files need not be one file.
+// enqueue adds a change that creates an entry, in place of old if there is one.
 func (p *putter) enqueue(name string, info fs.FileInfo, old *client.Info, change client.Change) {
-	p.mu.Lock()
-	p.stale[path.Dir(name)] = true
-	p.mu.Unlock()
-	changes := []client.Change{change}
-	if old != nil && (old.Mode.Type() != info.Mode().Type() || old.IsLinked() || IsSpecial(old)) {
-		changes = []client.Change{client.Unlink(name), change}
+	e := p.creation(name, info, old, change)
+	if p.Update && info.Mode().IsRegular() {
+		e.basis = &basis{seen: old, demand: notNewer, modTime: info.ModTime()}
 	}
+	p.queue <- e
+}
+
+func (p *putter) creation(name string, info fs.FileInfo, old *client.Info, change client.Change) edit {
+	p.noteStale(path.Dir(name))
 	action := Create
 	if old != nil {
 		action = Replace
 	}
-	p.queue <- edit{name: name, changes: changes, creates: true, report: p.change(action, name, info)}
+	return edit{name: name, changes: inPlaceOf(old, name, info.Mode().Type(), change), creates: true, report: p.change(action, name, info)}
+}
+
+// inPlaceOf has any other names of old keep what they have: the local files need not be one file.
+func inPlaceOf(old *client.Info, name string, kind fs.FileMode, change client.Change) []client.Change {
+	if old != nil && (old.Mode.Type() != kind || old.IsLinked() || hasSpecialMark(old)) {
+		return []client.Change{client.Unlink(name), change}
+	}
+	return []client.Change{change}
+}
+
+func (p *putter) noteStale(dir string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stale[dir] = true
 }
 
 // keep brings the attributes of an entry that is otherwise the same up to date.
@@ -269,19 +300,20 @@ func (p *putter) keep(name string, info fs.FileInfo, old *client.Info) {
 		if name != "/" {
 			p.Report(*p.change(SetAttributes, name, info))
 		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.stale[name] = true
+		p.noteStale(name)
 		return
 	}
+	e := edit{name: name, changes: []client.Change{client.SetAttr(name, AttrOf(info))}, report: p.change(SetAttributes, name, info)}
 	if old.IsLinked() {
 		own := *old
 		own.Mode = old.Mode.Type() | info.Mode()&modeBits
 		own.ModTime = info.ModTime()
-		p.enqueue(name, info, old, client.Recreate(name, own))
-		return
+		e = p.creation(name, info, old, client.Recreate(name, own))
 	}
-	p.queue <- edit{name: name, changes: []client.Change{client.SetAttr(name, AttrOf(info))}, report: p.change(SetAttributes, name, info)}
+	if !old.IsDir() {
+		e.basis = &basis{seen: old, demand: sameContents}
+	}
+	p.queue <- e
 }
 
 // paths returns the two paths of an entry, given its path from the top.
@@ -328,7 +360,7 @@ func (p *putter) putDir(relative string, info fs.FileInfo, old *client.Info) err
 	}
 	for _, child := range unmet {
 		if p.Delete {
-			p.do(func() error { return p.noteExtra(relative, child, false) })
+			p.do(func() error { return p.noteExtra(relative, child) })
 		}
 	}
 	return nil
@@ -357,7 +389,7 @@ func (p *putter) putEntry(relative string, old *client.Info) error {
 		if !p.deletes(relative, true) {
 			return &fs.PathError{Op: "put", Path: name, Err: client.ErrIsDir}
 		}
-		return p.noteExtra(path.Dir(relative), old, true)
+		p.file(info.Size(), func() error { return p.stageSuccessor(relative, info, old) })
 	case kind == fs.ModeSymlink:
 		return p.putLink(local, name, info, old)
 	case p.Update && isFile(old) && old.ModTime.After(info.ModTime()):
@@ -447,8 +479,16 @@ func (p *putter) confirm() error {
 }
 
 func (p *putter) send(local, name string, old *client.Info) error {
+	content, info, err := p.upload(local, name)
+	if err == nil {
+		p.enqueue(name, info, old, client.Write(name, content, AttrOf(info)))
+	}
+	return err
+}
+
+func (p *putter) upload(local, name string) (*client.Content, fs.FileInfo, error) {
 	if err := p.client.MayWrite(p.ctx, name); err != nil { // or it would be uploaded for nothing
-		return err
+		return nil, nil, err
 	}
 	var content *client.Content
 	info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
@@ -459,10 +499,7 @@ func (p *putter) send(local, name string, old *client.Info) error {
 		}
 		return err
 	})
-	if err == nil {
-		p.enqueue(name, info, old, client.Write(name, content, AttrOf(info)))
-	}
-	return err
+	return content, info, err
 }
 
 // unchanged reports whether old holds r's bytes, which it always reads. No time is

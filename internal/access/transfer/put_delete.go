@@ -1,7 +1,10 @@
 package transfer
 
 import (
+	"crypto/rand"
+	"errors"
 	"io/fs"
+	"os"
 	"path"
 
 	"forkguard.dev/forkguard/client"
@@ -9,22 +12,72 @@ import (
 
 // A savedExtra is an entry that the local tree lacks, or a directory where that has something else.
 type savedExtra struct {
-	relative     string
-	info         *client.Info
-	hasSuccessor bool
+	relative  string
+	info      *client.Info
+	successor *successor // or nil
+}
+
+// A successor is saved under a temporary name, until the directory in its way has gone.
+type successor struct {
+	staged string
+	report *Change
 }
 
 // noteExtra is given the directory that holds the entry, from the top.
-func (p *putter) noteExtra(dir string, info *client.Info, hasSuccessor bool) error {
+func (p *putter) noteExtra(dir string, info *client.Info) error {
 	if err := checkName(path.Join(p.top, dir), info.Name); err != nil {
 		return err
 	}
 	if relative := path.Join(dir, info.Name); p.deletes(relative, info.IsDir()) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.extras = append(p.extras, savedExtra{relative, info, hasSuccessor})
+		p.addExtra(savedExtra{relative: relative, info: info})
 	}
 	return nil
+}
+
+func (p *putter) addExtra(extra savedExtra) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.extras = append(p.extras, extra)
+}
+
+// stageSuccessor saves a file or a symlink that is to take the place of a directory.
+func (p *putter) stageSuccessor(relative string, info fs.FileInfo, dir *client.Info) (err error) {
+	local, name := p.paths(relative)
+	staged := path.Join(path.Dir(name), partialPrefix+rand.Text())
+	var change client.Change
+	if info.Mode().IsRegular() {
+		var content *client.Content
+		if content, info, err = p.upload(local, name); err != nil {
+			return err
+		}
+		change = client.Write(staged, content, AttrOf(info))
+	} else {
+		target, err := fromDisk(p.observer, func() (string, error) { return os.Readlink(local) })
+		if err != nil {
+			return err
+		}
+		change = client.Symlink(staged, target, AttrOf(info))
+	}
+	p.noteStale(path.Dir(name))
+	p.queue <- edit{name: name, changes: []client.Change{change}, creates: true}
+	p.addExtra(savedExtra{relative, dir, &successor{staged, p.change(Create, name, info)}})
+	return nil
+}
+
+// discardSuccessors removes those that have not got their names.
+func (p *putter) discardSuccessors() {
+	for _, extra := range p.extras {
+		if extra.successor == nil || p.DryRun {
+			continue
+		}
+		p.do(func() error {
+			_, err := p.client.Apply(p.ctx, client.Unlink(extra.successor.staged))
+			if errors.Is(err, client.ErrNotExist) {
+				return nil
+			}
+			return err
+		})
+	}
 }
 
 func (p *putter) deleteExtras() {
@@ -38,28 +91,27 @@ func (p *putter) deleteExtra(extra savedExtra) error {
 	_, name := p.paths(extra.relative)
 	isGone, err := p.deleteEntry(extra.relative, extra.info)
 	if isGone {
-		p.mu.Lock()
-		p.stale[path.Dir(name)] = true
-		p.mu.Unlock()
+		p.noteStale(path.Dir(name))
 	}
 	switch {
-	case err != nil || !extra.hasSuccessor:
+	case err != nil || extra.successor == nil:
 		return err
 	case !isGone:
 		return &fs.PathError{Op: "put", Path: name, Err: errHoldsMore}
 	}
-	return p.putEntry(extra.relative, nil)
+	p.queue <- edit{name: name, changes: []client.Change{client.RenameNoReplace(extra.successor.staged, name)}, report: extra.successor.report}
+	return nil
 }
 
-// deleteEntry names each entry that goes. So what a colleague adds meanwhile stays, with its directory.
+// deleteEntry names each entry that goes. So what a colleague saves meanwhile stays, with its directory.
 func (p *putter) deleteEntry(relative string, info *client.Info) (isGone bool, err error) {
 	if !p.deletes(relative, info.IsDir()) {
 		return false, nil
 	}
 	_, name := p.paths(relative)
-	removal := client.Unlink(name)
+	removal, seen := client.Unlink(name), &basis{seen: info, demand: sameSave}
 	if info.IsDir() {
-		removal = client.Rmdir(name)
+		removal, seen = client.Rmdir(name), nil
 		if isEmpty, err := p.emptyDir(relative, info); !isEmpty {
 			return false, err
 		}
@@ -67,7 +119,7 @@ func (p *putter) deleteEntry(relative string, info *client.Info) (isGone bool, e
 	if err := p.client.MayWrite(p.ctx, name); err != nil {
 		return false, err
 	}
-	p.queue <- edit{name: name, changes: []client.Change{removal}, report: new(newChange(Delete, relative, info.Mode, info.Size))}
+	p.queue <- edit{name: name, changes: []client.Change{removal}, report: new(newChange(Delete, relative, info.Mode, info.Size)), basis: seen}
 	return true, nil
 }
 

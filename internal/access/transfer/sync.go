@@ -9,7 +9,9 @@ import (
 //
 //   - A file is passed over only if all of its local bytes have been read and match, or Update says so.
 //   - Deleting comes last, and only if no entry has failed. So a source that could not be read never looks empty,
-//     and a file that has moved is at its new place before it leaves the old one.
+//     and a file that has moved is at its new place before it leaves the old one. A file that is to take
+//     a directory's place is copied first too, under a temporary name.
+//   - A step that was chosen for what the target held is taken only while it still holds that.
 //   - What is excluded is neither copied nor deleted, and nor are the directories that hold it.
 type Sync struct {
 	Delete  bool // remove from the target what the source lacks

@@ -20,8 +20,10 @@ func AttrOf(info fs.FileInfo) client.Attr {
 	return client.Attr{Mode: new(info.Mode() & modeBits), ModTime: new(info.ModTime())}
 }
 
-// IsSpecial reports whether a mount has made an entry as a FIFO, a socket or a device.
-func IsSpecial(info *client.Info) bool {
+// IsSpecial reports whether a mount has made an entry as a FIFO, a socket or a device. Contents make a file of it.
+func IsSpecial(info *client.Info) bool { return hasSpecialMark(info) && info.Size == 0 }
+
+func hasSpecialMark(info *client.Info) bool {
 	_, special := info.Xattrs[client.SpecialXattr]
 	return special
 }

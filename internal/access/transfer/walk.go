@@ -65,7 +65,8 @@ func (w *walk) do(step func() error) error {
 var refusals = []error{
 	client.ErrNotExist, client.ErrExist, client.ErrPermission, client.ErrInvalid, client.ErrNotDir, client.ErrIsDir,
 	client.ErrNotEmpty, client.ErrLocked, client.ErrPinned, client.ErrCrossZone, client.ErrTooLarge, client.ErrNameTooLong,
-	client.ErrGarbled, client.ErrUnprotected, client.ErrTooManyLinks, client.ErrPurged,
+	client.ErrGarbled, client.ErrUnprotected, client.ErrTooManyLinks, client.ErrPurged, client.ErrExpired,
+	client.ErrOverQuota, client.ErrConflict,
 }
 
 // A lostBlock is the failure to get a good copy of a file's block. Other files may be whole.

@@ -115,7 +115,7 @@ type DurableState struct {
 	Landmarks Landmarks // the device adds those that Accept returns
 
 	// OthersRenamed is the size of the last head at which another device, or another copy
-	// of this home, may have renamed, linked or removed something. See renames.go.
+	// of this home, may have renamed, linked or removed something, or saved a large file. See renames.go.
 	OthersRenamed uint64
 }
 

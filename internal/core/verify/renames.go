@@ -40,9 +40,14 @@ func (k *check) noteEpoch(number uint64, counted []format.Counted) {
 	}
 }
 
+// maxRecorded is a size up to which a device keeps the contents of the files that it saves.
+const maxRecorded = 60 << 10
+
 func changesNames(h format.Change) bool {
 	switch h.Action {
-	case format.WriteFile, format.MakeDir, format.EnsureDir, format.SetAttr, format.Check:
+	case format.WriteFile:
+		return h.Content.Size > maxRecorded // it may be a copy, which gives contents a name, and cannot be made again
+	case format.MakeDir, format.EnsureDir, format.SetAttr, format.Check:
 		return false
 	}
 	return true // a symlink, too, takes the name from a file

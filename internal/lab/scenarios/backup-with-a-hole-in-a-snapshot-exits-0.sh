@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A disk damages the only copy of a block that only a snapshot needs. "node backup" into a new folder exits with 0, and its warning
-# sends the operator to "forkguard check", which says that all is good. So the older backup, which has the block, gets rotated away.
-# Breaks B60 (a backup has every block that its history needs); one that lacks history exits with 1 (B59).
-# Cause: copier.get in internal/server/backup/backup.go treats a snapshot's blocks like those that may have expired meanwhile.
-# CONTROL=1: no damage.
-# Open bug: expected to fail.
+# B59, B60. A disk damages the only copy of a block that only a snapshot needs. "node backup" into a new folder must not exit
+# with 0, or the older backup, which has the block, gets rotated away. CONTROL=1: no damage.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $T/backup; }

@@ -1,11 +1,6 @@
 #!/usr/bin/env bash
-# A folder holds a good backup. The next backup into it is killed midway, as when its machine is lost with the cluster, or its disk
-# fills. Every "node restore" from that folder then fails with "cannot read N.pack1 ...: bad file descriptor". Breaks B62 and B61
-# ("if it fails the old backup stays good"). Cause: a pack that has no valid table is rewritten when it is opened (loadPack and
-# file.rewrite, internal/server/blocks/pack), but a restore opens it read-only, and "unwritten" (backup/readonly.go) passes WriteAt on.
-# FAULT=table: no kill, but one bad byte in a finished backup's table, which "only makes opening fast". The error's advice, to move
-# the pack aside, then loses files whose blocks are sound. CONTROL=1: no fault.
-# Open bug: expected to fail.
+# B61, B62. A folder holds a good backup, and the next backup into it is killed midway. The good one must still restore.
+# FAULT=table: no kill, but one bad byte in a finished backup's table. CONTROL=1: no fault.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $T/backup; }

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A node of three is restored onto a disk that has no room for the backup's blocks. It does not refuse: it copies until the disk is
-# full, and leaves a data folder that must be emptied by hand. Breaks B63 ("A node that has no room for all blocks refuses").
-# Cause: Restore in internal/server/backup/restore.go calls checkRoomForAll only with over three nodes, though with three or
-# fewer each takes every block too. CONTROL=1: four nodes.
-# Open bug: expected to fail.
+# B63. A node of three is restored onto a disk that has no room for the backup's blocks. It must refuse, and write nothing.
+# CONTROL=1: four nodes.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes $((3 + ${CONTROL:-0})) >/dev/null 2>&1 || exit 2

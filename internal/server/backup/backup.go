@@ -6,6 +6,10 @@
 //	blocks   one copy of every block that those refer to, cold history included
 //
 // While that ledger lacks cold history, the last one that did not stays beside it: see wholeLedger.
+//
+// Invariants:
+//   - A backup that succeeds has read or fetched every block that the cluster still keeps for its ledger.
+//   - A restore needs nothing that a later backup could have left unfinished, and writes nothing in the backup.
 package backup
 
 import (
@@ -18,18 +22,15 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/server/ledger"
-	"forkguard.dev/forkguard/internal/server/reach"
 	"forkguard.dev/forkguard/internal/server/supply"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
@@ -58,6 +59,8 @@ type Summary struct {
 	// Missing counts, for a backup, the blocks of old versions that no node had. Those that expire
 	// meanwhile are among them. For a restore it counts all that the backup lacks or has damaged.
 	Missing int64
+	// Damaged counts the blocks that a backup found damaged in its folder. It has fetched again those that it needs.
+	Damaged int64
 	// Lacks names the part of the retained history that the backup does not have, if any.
 	Lacks string
 }
@@ -67,29 +70,35 @@ func options(dir, name string) ledger.Options {
 }
 
 // Make brings the backup up to date. It holds all that was saved before the
-// call. Only new blocks are fetched, and if it fails the old backup stays good.
+// call. Only new and damaged blocks are fetched, and if it fails the old backup stays good.
 // It fails unless the cluster's history goes on from the old backup's. With ErrIncomplete it has finished.
 func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err error) {
+	store, err := pack.Open(vfs.Default, filepath.Join(j.Dir, "blocks")) // its lock keeps other jobs out
+	if err != nil {
+		return s, err
+	}
+	defer func() { err = cmp.Or(err, store.Close()) }()
+	c := &copier{job: j, store: store}
+	if err := c.scrub(ctx); err != nil {
+		return s, err
+	}
 	// Each attempt keeps its blocks, so the next is shorter, and less is freed during it.
-	for range scratchAttempts {
-		s, err = j.attempt(ctx, nodes)
-		if !errors.Is(err, errMayBeScratch) && !errors.Is(err, errMayBeFreed) {
+	for range attempts {
+		s, err = j.attempt(ctx, c, nodes)
+		mayHaveExpired := err == nil && s.Missing > 0
+		if !mayHaveExpired && !errors.Is(err, errMayBeScratch) && !errors.Is(err, errMayBeFreed) {
 			break
 		}
 	}
 	return s, err
 }
 
-const scratchAttempts = 3
+const attempts = 3
 
 var errMayBeScratch = errors.New("it may be of a scratch file that was removed during the backup")
 
-func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err error) {
-	store, err := pack.Open(vfs.Default, filepath.Join(j.Dir, "blocks")) // its lock keeps other jobs out
-	if err != nil {
-		return s, err
-	}
-	defer func() { err = cmp.Or(err, store.Close()) }()
+func (j *Job) attempt(ctx context.Context, c *copier, nodes []format.Node) (s Summary, err error) {
+	store := c.store
 	endpoint, fresh := wire.NewEndpoint(j.Key, nil), options(j.Dir, "ledger.new")
 	previous, err := j.previous(store)
 	if err != nil {
@@ -99,7 +108,8 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	if err := j.awaitLedger(ctx, endpoint, wholeFirst(ctx, client, nodes), fresh); err != nil {
 		return s, err
 	}
-	c := &copier{job: j, store: store, began: time.Now()}
+	c.began = time.Now()
+	c.absent.nextLedger()
 	fresh.Blocks = func(h format.Hash) ([]byte, error) { return c.coldBlock(ctx, h) }
 	l, err := ledger.Open(fresh, j.Genesis) // which checks the whole tree against its head
 	if err != nil {
@@ -125,7 +135,7 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	if errors.Is(err, blockrpc.ErrMissing) && l.Tip().State.Policy.HadScratch() {
 		err = fmt.Errorf("%w; %w", err, errMayBeScratch)
 	}
-	s = Summary{l.Tip().Size(), c.blocks.Load(), c.bytes.Load(), c.missing.Load(), l.Lack().String()}
+	s = Summary{Size: l.Tip().Size(), Blocks: c.blocks.Load(), Bytes: c.bytes.Load(), Missing: c.absent.count(), Damaged: c.damaged, Lacks: l.Lack().String()}
 	if err = cmp.Or(err, l.Close(), store.Sync()); err != nil {
 		return s, err
 	}
@@ -150,7 +160,14 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	for info := range store.All() {
 		store.Drop(info.Hash, c.began)
 	}
-	return s, j.compact(ctx, store, c.isPurged)
+	if err := j.compact(ctx, store, c.isPurged); err != nil {
+		return s, err
+	}
+	if lost := c.absent.lost(); lost > 0 {
+		return s, fmt.Errorf("%w: no node has %d of the blocks of snapshots and old versions; keep your older backups, which may. "+
+			"'forkguard check --at' names the files that lack them", ErrIncomplete, lost)
+	}
+	return s, nil
 }
 
 // compact fails if it drops a damaged block, since all that it reads are blocks that the backup needs.
@@ -245,89 +262,4 @@ func (j *Job) fetchLedger(ctx context.Context, e *wire.Endpoint, nodes []format.
 		err = errors.Join(err, fmt.Errorf("%s: %w", n.Addr, failure))
 	}
 	return fmt.Errorf("no node gave its ledger: %w", err)
-}
-
-// A copier fetches the blocks that the backup lacks, and claims the others.
-type copier struct {
-	job      *Job
-	store    *pack.Store
-	source   *blockrpc.Client
-	began    time.Time
-	isPurged func(format.Hash) bool
-
-	blocks, bytes, missing atomic.Int64
-}
-
-const (
-	fetchers     = 32
-	blockTimeout = time.Minute
-)
-
-func (c *copier) copyAll(ctx context.Context, l *ledger.Ledger) error {
-	// The present files go first, for theirs are the blocks that must be there.
-	for _, present := range []bool{true, false} {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(fetchers)
-		get := func(ctx context.Context, h format.Hash) ([]byte, error) { return c.get(ctx, h, present) }
-		walker := &reach.Walker{Get: get, IsPurged: c.isPurged, Visit: func(hs []format.Hash) error {
-			for _, h := range hs {
-				if do := func() error { return c.copy(ctx, h, present) }; !group.TryGo(do) {
-					if err := do(); err != nil {
-						return err
-					}
-				}
-			}
-			return nil
-		}}
-		contents := l.ServedContents
-		if present {
-			contents = l.PresentContents
-		}
-		err := contents(ctx.Err, func(root format.Hash, levels uint8) error {
-			group.Go(func() error {
-				if levels > 1 {
-					return walker.Below(ctx, root, levels)
-				}
-				return c.copy(ctx, root, present)
-			})
-			return nil
-		})
-		if err = cmp.Or(group.Wait(), unlessWanted(err)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *copier) copy(ctx context.Context, h format.Hash, needed bool) error {
-	if c.isPurged(h) { // another version had all of a purged one as a block
-		return nil
-	}
-	if c.store.Claim(h, time.Now().Add(time.Second)) {
-		return nil
-	}
-	_, err := c.get(ctx, h, needed)
-	return err
-}
-
-// get returns a block once it is in the backup, or nil if it can be done without.
-func (c *copier) get(ctx context.Context, h format.Hash, needed bool) ([]byte, error) {
-	used := time.Now().Add(time.Second) // clear of began, however coarse the store's clock
-	block, err := c.store.Get(h)
-	if err == nil && c.store.Claim(h, used) {
-		return block, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, blockTimeout)
-	defer cancel()
-	if block, err = c.source.Get(ctx, h); errors.Is(err, blockrpc.ErrMissing) && !needed {
-		c.missing.Add(1)
-		return nil, nil
-	}
-	if err != nil {
-		return nil, fmt.Errorf("block %v: %w; 'forkguard check' names the files that cannot be read", h, err)
-	}
-	c.blocks.Add(1)
-	c.bytes.Add(int64(len(block)))
-	c.job.Progress(int64(len(block)))
-	return block, c.store.Write([]pack.Block{{Hash: h, Data: block, Used: used}})
 }

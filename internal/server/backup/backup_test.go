@@ -116,12 +116,16 @@ func TestABackupHoldsWhatIsServedAndNoMore(t *testing.T) {
 	}
 }
 
-// The second backup compacts the pack that holds the file's block, and so reads it.
-func TestABackupThatDropsADamagedBlockSaysSoAndTheNextFetchesIt(t *testing.T) {
+func TestABackupThatFindsADamagedBlockSaysSoAndFetchesIt(t *testing.T) {
+	t.Run("in a pack that is compacted", func(t *testing.T) { testDamagedBlock(t, 1000) })
+	t.Run("in a pack that stays", func(t *testing.T) { testDamagedBlock(t, 1) })
+}
+
+func testDamagedBlock(t *testing.T, garbageSize int) {
 	c, ctx := inproc.Start(t, 1), patient(t)
 	j := newJob(t, c)
 	nodes := j.Genesis.Amendment.Nodes
-	_, err := c.Client("alice").WriteFile(ctx, "/f", []byte("saved"))
+	_, err := c.Client("alice").WriteFile(ctx, "/f", make([]byte, 200))
 	must(t, err)
 	_, err = j.Make(ctx, nodes)
 	must(t, err)
@@ -132,7 +136,7 @@ func TestABackupThatDropsADamagedBlockSaysSoAndTheNextFetchesIt(t *testing.T) {
 	live := slices.Collect(store.All())[0].Hash
 	block := fx.Must(store.Get(live))
 	must(t, errors.Join(store.Close(), os.RemoveAll(dir)))
-	garbage := make([]byte, 4*len(block))
+	garbage := make([]byte, garbageSize)
 	store = fx.Must(pack.Open(vfs.Default, dir))
 	must(t, store.Write([]pack.Block{{Hash: live, Data: block}, {Hash: format.BlockHash(garbage), Data: garbage}}))
 	must(t, store.Close())
@@ -142,13 +146,11 @@ func TestABackupThatDropsADamagedBlockSaysSoAndTheNextFetchesIt(t *testing.T) {
 	must(t, os.WriteFile(file, damaged, 0o600))
 	must(t, os.Chtimes(file, time.Time{}, time.Now().Add(-time.Hour)))
 
-	if _, err := j.Make(ctx, nodes); err == nil || !strings.Contains(err.Error(), "damaged") {
-		t.Errorf("the backup that drops the block gives %v", err)
+	if made, err := j.Make(ctx, nodes); err != nil || made.Damaged != 1 {
+		t.Errorf("the backup that finds the block is %+v: %v", made, err)
 	}
-	_, err = j.Make(ctx, nodes)
-	must(t, err)
 	if restored := fx.Must(j.Restore(ctx, t.TempDir())); restored.Blocks != 1 || restored.Missing != 0 {
-		t.Errorf("the next restores as %+v", restored)
+		t.Errorf("it restores as %+v", restored)
 	}
 }
 

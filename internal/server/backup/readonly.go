@@ -55,7 +55,9 @@ func (readOnly) Lock(name string) (io.Closer, error) {
 	return f, nil
 }
 
-// An unwritten file has nothing to sync.
+// An unwritten file has nothing to sync. A store that opens a pack with no table writes its bytes back as they are, which it drops.
 type unwritten struct{ vfs.File }
 
 func (unwritten) SyncData() error { return nil }
+
+func (unwritten) WriteAt(same []byte, _ int64) (int, error) { return len(same), nil }

@@ -79,10 +79,8 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	// A node cannot be sure that it knows of them, since its list may be an old copy.
 	takesAll := !j.OwnShare && len(then.Rank(format.Hash{})) > blockrpc.Replicas
 	owns := func(h format.Hash) bool { return takesAll || isOwner(h, then, self) || isOwner(h, remaining, self) }
-	if takesAll {
-		if err := checkRoomForAll(source, data); err != nil {
-			return s, err
-		}
+	if !hasRoom(data, source, owns, takesAll) {
+		return s, errNoRoom(data, takesAll)
 	}
 	marker := filepath.Join(data, unfinishedFile)
 	if err := durable.WriteFile(marker, nil); err != nil {
@@ -108,11 +106,24 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	return s, cmp.Or(os.Remove(marker), durable.SyncDir(data))
 }
 
-// checkRoomForAll leaves a quarter of the free space to the ledger and the log.
-func checkRoomForAll(source *pack.Store, data string) error {
+// hasRoom reports whether the blocks fit. A node that could do with fewer leaves a quarter of the free space to the ledger and the log.
+func hasRoom(data string, source *pack.Store, owns func(format.Hash) bool, takesAll bool) bool {
+	var size uint64
+	for info := range source.All() {
+		if owns(info.Hash) {
+			size += uint64(info.Size)
+		}
+	}
 	usage, err := vfs.Default.GetDiskUsage(data)
-	if _, size := source.Usage(); err != nil || uint64(size) <= usage.AvailBytes/4*3 {
-		return nil
+	if takesAll {
+		usage.AvailBytes -= usage.AvailBytes / 4
+	}
+	return err != nil || size <= usage.AvailBytes
+}
+
+func errNoRoom(data string, takesAll bool) error {
+	if !takesAll {
+		return fmt.Errorf("%s has no room for this node's share of the blocks", data)
 	}
 	return fmt.Errorf("%s has no room for all blocks, and this node cannot tell which nodes are left to take the others; "+
 		"add --own-share if at most two of the backup's nodes will not be restored, or if another takes all blocks", data)

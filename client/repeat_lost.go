@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+)
+
+// Programs replace a file in several saves: they empty or remove it, and then write or move the new contents there.
+// So SaveAgain looks ahead. It takes nothing from a path whose new contents cannot follow.
+
+// A sequel says what the changes after one do to its target.
+type sequel uint8
+
+const (
+	anySequel    sequel = iota
+	rewritten           // the next one to name it writes it
+	lostContents        // one puts contents there that can no longer be had
+)
+
+// findSequels sets the sequel of each change. earlier are the steps of earlier runs.
+func (r *resaver) findSequels(ctx context.Context, list []CutOff, earlier map[changeKey]step) error {
+	var holdsLost pathSet
+	losses := make([][]string, len(list)) // where each change puts lost contents
+	for i := range list {
+		x := &list[i]
+		if x.To != "" {
+			losses[i] = holdsLost.moved(x.Path, x.To)
+		} else if !earlier[x.key()].done {
+			isGone, err := r.isGone(ctx, &x.change)
+			if err != nil {
+				return fail(x.Op, x.Path, err)
+			}
+			if isGone {
+				losses[i] = []string{x.Path}
+			}
+		}
+		if x.Op != "setattr" && x.Op != "link" {
+			delete(holdsLost.files, x.Path)
+			delete(holdsLost.files, x.target())
+		}
+		holdsLost.add(losses[i])
+	}
+
+	var awaitsLost pathSet
+	isWrittenNext := map[string]bool{}
+	for i := range slices.Backward(list) {
+		x := &list[i]
+		switch {
+		case awaitsLost.files[x.target()]:
+			x.sequel = lostContents
+		case isWrittenNext[x.target()]:
+			x.sequel = rewritten
+		}
+		if x.To != "" {
+			awaitsLost.add(awaitsLost.moved(x.To, x.Path))
+		}
+		if x.To != "" || x.Op == "remove" { // which may be of a directory above
+			isWrittenNext = map[string]bool{}
+		}
+		awaitsLost.add(losses[i])
+		isWrittenNext[x.Path] = x.Op == "write"
+	}
+	return nil
+}
+
+// isGone reports whether a change writes contents that cannot be read any more.
+func (r *resaver) isGone(ctx context.Context, h *Change) (bool, error) {
+	if h.content.ref.Levels == 0 || h.isPurged() {
+		return h.isPurged(), nil
+	}
+	defer r.progress()
+	_, err := r.oldContents(h).WriteTo(ctx, io.Discard)
+	if err != nil && !errors.Is(err, blockrpc.ErrMissing) && (ctx.Err() != nil || endsRepeating(err)) {
+		return false, errors.Join(err, ctx.Err())
+	}
+	return err != nil, nil
+}
+
+func (r *resaver) oldContents(h *Change) *File {
+	return &File{client: r.Client, path: h.path, info: Info{Size: h.content.Size(), ref: h.content.ref}, block: h.content.block}
+}
+
+// forgetPurged takes out of the list the contents that a policy has purged, and their keys.
+func (all *cutOffList) forgetPurged(p *state.Policy) {
+	for i := range all.list {
+		content := &all.list[i].change.content
+		if content.ref.Levels > 0 && p.IsPurged(content.ref.Root) {
+			content.block = nil
+			content.ref.Root = format.Hash{}
+			clear(content.ref.Key[:])
+		}
+	}
+}
+
+// isPurged reports whether forgetPurged has taken a change's contents.
+func (h *Change) isPurged() bool {
+	return h.content.ref.Levels > 0 && h.content.ref.Root == format.Hash{}
+}
+
+// onlyClears reports whether x leaves no contents at its path.
+func (x *CutOff) onlyClears() bool {
+	return x.Op == "remove" || x.Op == "write" && x.change.content.Size() == 0
+}
+
+// beginsRewrite reports whether x empties a file that its next change fills. That one may yet be refused, and does not need x.
+func (x *CutOff) beginsRewrite() bool {
+	h := &x.change.plain
+	setsAttributes := h.Fields&^(format.FieldMtime|format.FieldCtime) != 0
+	return x.sequel == rewritten && x.Op == "write" && x.onlyClears() && h.If != format.IfAbsent && !setsAttributes
+}
+
+// A pathSet holds the paths of files. The zero value is empty.
+type pathSet struct {
+	files   map[string]bool
+	parents map[string]bool // of all that it has ever held
+}
+
+func (s *pathSet) add(names []string) {
+	if s.files == nil {
+		s.files, s.parents = map[string]bool{}, map[string]bool{}
+	}
+	for _, name := range names {
+		s.files[name] = true
+		for dir := path.Dir(name); !s.parents[dir]; dir = path.Dir(dir) {
+			s.parents[dir] = true
+		}
+	}
+}
+
+// moved returns the paths that the files at or below from have after a rename.
+func (s *pathSet) moved(from, to string) (names []string) {
+	if s.files[from] {
+		return []string{to}
+	}
+	if !s.parents[from] {
+		return nil
+	}
+	for name := range s.files {
+		if isWithin(name, from) {
+			names = append(names, to+name[len(from):])
+		}
+	}
+	return names
+}

@@ -1,0 +1,94 @@
+package transfer
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// An interloper acts once, when a transfer has taken its view and meets its first file.
+type interloper struct {
+	unobserved
+	act func()
+}
+
+func (i interloper) Found(int64) { i.act() }
+
+func (tree savedTree) putBeside(local string, s Sync, act func()) error {
+	return PutTree(tree.t.Context(), tree.client, local, tree.name, Options{Sync: s, Observer: interloper{act: sync.OnceFunc(act)}})
+}
+
+func (tree savedTree) expectFiles(want string) {
+	tree.t.Helper()
+	top := tree.fetch()
+	var found []string
+	must(tree.t, filepath.WalkDir(top, func(local string, e os.DirEntry, err error) error {
+		if text, err := os.ReadFile(local); err == nil {
+			found = append(found, local[len(top)+1:]+"="+string(text))
+		}
+		return err
+	}))
+	if got := strings.Join(found, " "); got != want {
+		tree.t.Errorf("the tree holds %q, and should hold %q", got, want)
+	}
+}
+
+func TestAPutLeavesAloneWhatAColleagueSavesMeanwhile(t *testing.T) {
+	lab, tree, src := newSavedTree(t, "extra", "old", "same", "old", "stale", "old", "updated", "old")
+	must(t, os.Remove(filepath.Join(src, "extra")))
+	must(t, os.Chmod(filepath.Join(src, "same"), 0o777))
+	writeFiles(t, src, "new", "mine", "stale", "mine", "updated", "mine")
+	bob := lab.Client("bob")
+	save := func(names ...string) {
+		for _, name := range names {
+			if _, err := bob.WriteFile(t.Context(), "/t/"+name, []byte("bob")); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+
+	err := tree.putBeside(src, Sync{Update: true}, func() {
+		save("new", "same", "updated")
+		if _, err := bob.Apply(t.Context(), client.Write("/t/stale", nil, client.Attr{ModTime: new(time.Unix(1, 0))})); err != nil {
+			t.Error(err)
+		}
+	})
+	if err == nil || !strings.Contains(err.Error(), "left out 1 ") {
+		t.Errorf("a put that could not set one mode ends with %v", err)
+	}
+	tree.expectFiles("extra=old new=bob same=bob stale=mine updated=bob")
+	if info, err := bob.Stat(t.Context(), "/t/same"); err != nil || info.Mode.Perm() == 0o777 {
+		t.Errorf("bob's file has mode %v: %v", info.Mode, err)
+	}
+
+	writeFiles(t, src, "further", "mine")
+	if err := tree.putBeside(src, Sync{Update: true, Delete: true}, func() { save("extra") }); err == nil {
+		t.Error("a put that could not delete a file succeeds")
+	}
+	tree.expectFiles("extra=bob further=mine new=bob same=bob stale=mine updated=bob")
+}
+
+func TestAPutDeletesEveryNameOfALinkedFile(t *testing.T) {
+	_, tree, src := newSavedTree(t, "a", "old", "kept", "old")
+	_, err := tree.client.Apply(t.Context(), client.Link("/t/a", "/t/b"), client.Link("/t/a", "/t/c"))
+	must(t, err)
+	must(t, os.Remove(filepath.Join(src, "a")))
+	must(t, tree.put(src, Sync{Delete: true}).err)
+	tree.expectFiles("kept=old")
+}
+
+func TestAPutDeletesNothingIfADirectorysSuccessorIsRefused(t *testing.T) {
+	_, tree, _ := newSavedTree(t, "extra", "old", "large/f", "old", "small/f", "old")
+	must(t, tree.client.SetQuotas(t.Context(), client.Usage{Bytes: 100}, "/t"))
+	src := t.TempDir()
+	writeFiles(t, src, "large", strings.Repeat("x", 200), "small", "new")
+	if tree.put(src, Sync{Delete: true}).err == nil {
+		t.Error("a put beyond the quota succeeds")
+	}
+	tree.expectFiles("extra=old large/f=old small/f=old")
+}

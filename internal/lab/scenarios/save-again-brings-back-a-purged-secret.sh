@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# After the backup, Bob saves a secret by mistake, and Alice removes and purges it. After a restore she purges again, as docs/space.md
+# says, and is told that the history has no such file. Bob's "recover --save-again" then uploads the secret from his record, under a
+# new root block, although his device knows it to be purged. It is a present file again, for everybody to read.
+# CONTROL=1: there is no restore.
+. "$(dirname "$0")/lib.bash"
+"$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
+node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $T/backup >/dev/null || exit 2; }
+node backup
+echo hunter2 | as bob put - /prod.env && as alice rm /prod.env && as alice purge --yes /prod.env || exit 2
+echo work | as bob put - /notes || exit 2
+if [ -z "$CONTROL" ]; then
+  "$FG" dev down $C >/dev/null 2>&1; rm -r $C/nodes/0/data
+  node restore
+  "$FG" dev up $C >/dev/null 2>&1 && as alice resume $(as alice resume 2>/dev/null) >/dev/null 2>&1 || exit 2
+fi
+as alice recover --save-again
+as alice purge --yes /prod.env
+as bob recover --save-again
+[ "$(as carol cat /notes)" = work ] || exit 2
+[ "$(as carol cat /prod.env)" = hunter2 ] || exit 0
+echo "the purged secret is a present file again"; exit 1
