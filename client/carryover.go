@@ -247,33 +247,27 @@ func (o *carryOver) narrowRules() {
 		if r.Removed {
 			continue
 		}
+		was := *r
 		r.Writers = o.narrow(r.Writers, &had.Rule(r.Path).Writers)
 		if r.Readers != nil {
 			r.Readers = new(o.narrow(*r.Readers, had.Zone(r.Path).Readers))
 		}
 		if r.Chain > 0 {
-			o.fitProtected(&r.Writers, fmt.Sprint("writers-of-rule-", r.ID))
-			o.fitProtected(r.Readers, fmt.Sprint("readers-of-rule-", r.ID))
+			fitProtected(&r.Writers, &was.Writers)
+			fitProtected(r.Readers, was.Readers)
 		}
 	}
 }
 
-// fitProtected puts the users of a set that is too long for a protected directory into a new group. The set may be nil.
-func (o *carryOver) fitProtected(s *format.UserSet, stem string) {
-	if s == nil || len(s.Users)+len(s.Groups) <= format.MaxProtectedSet {
+// fitProtected shuts the last users out of a set, unless that is nil, if narrowing has made it too long for a protected directory.
+// A new group of them would be a right that no device knows of, and none would recover.
+func fitProtected(s, was *format.UserSet) {
+	if s == nil {
 		return
 	}
-	name := stem
-	for n := 2; slices.ContainsFunc(o.Groups, func(g format.Group) bool { return g.Name == name }); n++ {
-		name = fmt.Sprint(stem, "-", n)
-	}
-	group := o.addGroup(name)
-	for i := range o.Users {
-		if u := &o.Users[i]; o.Contains(s, u.ID) {
-			u.Groups = append(slices.Clip(u.Groups), group)
-		}
-	}
-	*s = format.UserSet{Groups: []format.GroupID{group}}
+	limit := max(format.MaxProtectedSet, len(was.Users)+len(was.Groups))
+	s.Groups = s.Groups[:min(len(s.Groups), limit)]
+	s.Users = s.Users[:min(len(s.Users), limit-len(s.Groups))]
 }
 
 // narrow returns those who are both in s and in a set of the administrator's policy.

@@ -235,7 +235,11 @@ func (r *Root) pass(mayStay func(*format.Device) bool) (*format.Charter, error) 
 		FS: r.client.fs, Nodes: r.client.nodes(), Users: []format.User{{Name: self.User}},
 		Devices: []format.Device{{Name: self.Device, Key: self.key, WrapKey: self.wrapKey}},
 	}
-	if h, err = r.sign(names, h, known); err != nil {
+	h, err = r.sign(names, h, known)
+	if errors.Is(err, rootkey.ErrForeign) {
+		return nil, fmt.Errorf("%w, as far as this device knows: if it is a newer one, join again, invited by a colleague who has worked since it was made", err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return h, r.client.device.LearnCharter(h)

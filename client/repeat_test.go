@@ -316,7 +316,7 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"a colleague's link to a file that is written twice and then replaced": {
 			common: "write f 0", aliceCut: "ln f g", daveCut: "write f one; write f two; write new three; mv new f",
-			want: "f.cut-off=two f=three",
+			want: "f.cut-off-2=two f.cut-off=0 f=three",
 		},
 		"a colleague who had changed no names": {
 			common: "write f 0", aliceCut: "write g 1; mkdir d", daveCut: "write f one; write new two; mv new f; write h three; rm h",

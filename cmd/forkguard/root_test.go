@@ -13,7 +13,7 @@ func TestFoundingSaysWhereTheRootKeysAre(t *testing.T) {
 	s := newShell(t)
 	s.exits(1, foundOne+" --root-key h/root", "is in the home")
 	s.exits(0, "FORKGUARD_ROOT_PASSPHRASE=sesame "+foundOne, "h.root-key", "h.recovery-key", "MOVE IT")
-	s.prints("head -n 1 h.root-key; stat -c %a h.root-key h.recovery-key", "forkguard-root-key-1:age\n600\n600\n")
+	s.prints("head -qn 1 h.root-key h.recovery-key; stat -c %a h.root-key h.recovery-key", "forkguard-root-key-1:age\nforkguard-root-key-1:age\n600\n600\n")
 	s.prints("basename $(forkguard --home h root remember)", "h.root-key\n")
 }
 

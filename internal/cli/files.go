@@ -81,6 +81,9 @@ func (a *app) jsonLine(info *client.Info) listLine {
 	if raw := unlessUTF8(info.Name); raw != nil {
 		object["name_base64"] = raw
 	}
+	if raw := unlessUTF8(info.Target); raw != nil {
+		object["target_base64"] = raw
+	}
 	encoded, _ := json.Marshal(object) // it holds only strings and numbers
 	return listLine{before: string(encoded), name: info.Name}
 }
@@ -205,7 +208,11 @@ func newStat(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return printFields(a.stdout, asJSON, append([]field{{"path", name}}, a.entryFields(&info)...))
+				fields := append([]field{{"path", name}}, a.entryFields(&info)...)
+				if raw := unlessUTF8(info.Target); raw != nil && asJSON {
+					fields = append(fields, field{"target_base64", raw})
+				}
+				return printFields(a.stdout, asJSON, fields)
 			})
 		},
 	}

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# On a --writeback mount, Bob compresses a file, syncs the copy, and removes the original, which is deferred. Then all loses power, and
-# the cluster is restored. "recover --save-again" first carries out that removal, with no word, and then cannot bring the copy back.
-# So neither file is left, though the backup had one. Breaks B64, B105 (a prefix), and docs/alarms.md ("copy, then delete" cannot lose
-# its first half). Cause: SaveDeferred (internal/access/mount/replay.go) replays a log from the history that was left, ahead of the
-# cut-off saves that came before it. CONTROL=1: the removal is saved before the crash, and --save-again rightly leaves it.
-# Open bug: expected to fail.
+# B64, B105. On a --writeback mount, Bob compresses a file, syncs the copy, and removes the original, which is deferred. All loses
+# power, and a restore loses the copy. The removal must then not be carried out. CONTROL=1: it is saved before the crash.
 . "$(dirname "$0")/restored.bash"
 head -c 1M /dev/urandom | as bob put - /w/data || exit 2
 node backup

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
-# keeps one of them, so the other's bytes vanish from the answer. A119. Cause: internal/cli/du.go uses raw names as the keys
-# of a map. (A symlink's "target" in ls --json and stat --json has no base64 either.) CONTROL=1 spells the names in UTF-8.
-# Open bug: expected to fail.
+# A119. "du --json" must keep apart two directories whose names are not UTF-8. CONTROL=1 spells them in UTF-8.
 . "$(dirname "$0")/lib.bash"
 command -v jq >/dev/null && "$FG" dev up $C --users admin >/dev/null 2>&1 || exit 2
 a=$'b\xe4r'; b=$'b\xfcr'; [ -n "$CONTROL" ] && { a=$'b\xc3\xa4r'; b=$'b\xc3\xbcr'; }

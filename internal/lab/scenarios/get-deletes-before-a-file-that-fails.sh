@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# cannot be written (here for "ulimit -f"), it exits with 1, but the folder and every
-# other extra are gone from the local disk. A112: deleting comes last, and not at all once an entry has failed.
-# Cause: deleteExtras in internal/access/transfer/get_delete.go fetches the successor after the deletions.
-# CONTROL=1 gives the large file a name that no folder has.
-# Open bug: expected to fail.
+# A112. A file is to take the place of a folder, and cannot be written. "get -r --delete" must then delete nothing.
+# CONTROL=1 gives the file a name that no folder has.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --users admin,dev >/dev/null 2>&1 || exit 2
 name=tool; [ -n "$CONTROL" ] && name=tool2

@@ -1,8 +1,5 @@
 #!/usr/bin/env bash
-# and says "complete". Its owner cannot write there. A110 and A111 (modes; like rsync -rlpt); docs/files.md lists no such
-# difference. Cause: makeDir in internal/access/transfer/get.go takes the narrowest of both modes, the owner's bits too.
-# CONTROL=1 leaves out the first get.
-# Open bug: expected to fail.
+# A110, A111. A directory that "get -r" fetched as 555 has become 755. The next get must let its owner write. CONTROL=1 leaves out the first.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --users admin,dev >/dev/null 2>&1 || exit 2
 mkdir -p $T/src/vendor; echo a >$T/src/vendor/a; chmod 555 $T/src/vendor

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# "get -r --at SNAPSHOT" ends altogether at the first scratch file whose contents have been freed, so the snapshot's
-# ordinary files are not fetched, on any run. Breaks A115, B110 and B42: only silence, an alarm or an interruption
-# may end a transfer. Cause: errScratch (client/scratch.go) is ErrExpired, which "refusals" in
-# internal/access/transfer/walk.go lacks. The short retention only stands in for the six hours that freeing takes.
-# CONTROL=1 leaves the scratch files in the tree.
-# Open bug: expected to fail.
+# A115, B42, B110. "get -r --at SNAPSHOT" must fetch the ordinary files, though scratch files beside them have been freed.
+# The short retention stands in for the six hours that freeing takes. CONTROL=1 leaves the scratch files in the tree.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 for d in $(seq 10); do mkdir -p $T/src/d$d; for f in $(seq 30); do echo "$d $f" > $T/src/d$d/f$f; done; done

@@ -1,8 +1,5 @@
 #!/usr/bin/env bash
-# version and exits with 0; the edit is nowhere. A111 (--update keeps a file whose time is later in the target). Cause:
-# getEntry in internal/access/transfer/get.go looks at the file before the download, and place.go never looks again.
-# CONTROL=1 makes the edit before get begins.
-# Open bug: expected to fail.
+# A111. While "get -r --update" fetches a file, the user edits it. That edit must stay. CONTROL=1: it comes before get begins.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --users admin,dev >/dev/null 2>&1 || exit 2
 mkdir -p $T/src $T/out; head -c 100M /dev/urandom >$T/src/z.db; touch -d '2 days ago' $T/src/z.db; echo base >$T/out/z.db; touch -d '3 days ago' $T/out/z.db

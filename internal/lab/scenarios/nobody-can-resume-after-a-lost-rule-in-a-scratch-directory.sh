@@ -1,12 +1,6 @@
 #!/usr/bin/env bash
-# /build is scratch. After the servers' backup, the administrator empties /build/release and gives it an ordinary rule of
-# its own. The servers are then restored, and every device has the alarm. "resume HEAD" fails with "directory not empty",
-# names no directory, and no flag helps. No device can remove the file, since all have an alarm, so nobody can recover.
-# Breaks A61 and A62 (resume works from either side, sets lost rules again where it can, and lists other losses).
-# Cause: client/carryover.go, restoreRule, assumes that a rule without readers or protection can be set on any
-# directory. Apply refuses one that takes scratch files from under their rule (internal/core/state/scratch.go).
-# CONTROL=1 leaves /build an ordinary directory.
-# Open bug: expected to fail.
+# A61, A62. After the backup, a directory in a scratch one is emptied and gets an ordinary rule. A restore brings its scratch files
+# back, so that rule cannot be set again. "resume" must still be possible. CONTROL=1: nothing is scratch.
 . "$(dirname "$0")/lib.bash"
 up() { "$FG" dev up $C --nodes 1 >/dev/null 2>&1; }
 scratch=--scratch; [ -n "$CONTROL" ] && scratch=

@@ -1,12 +1,6 @@
 #!/usr/bin/env bash
-# A protected directory's readers change from one group to another, and 1,025 users are in both. The servers are restored
-# from before that. "resume HEAD" fails, whatever its flags: "a protected directory can list at most 1024 users ... put
-# them in a group". The administrator has an alarm, so she can change no rule, and nobody can recover.
-# Breaks A61 and A62, in a team of the brief's size.
-# Cause: client/carryover.go, narrow, replaces the two groups by the names of their common members, which
-# outgrowsLimit in internal/core/state/amend.go refuses.
-# CONTROL=1 has 1,024 such users.
-# Open bug: expected to fail.
+# A61, A62. A protected directory's readers change from one group to another, and 1,025 users are in both, which is more than its
+# rule can name. "resume" must still be possible on a history from before that. CONTROL=1 has 1,024 such users.
 . "$(dirname "$0")/lib.bash"
 n=1025; [ -n "$CONTROL" ] && n=1024
 users=$(seq -f u%g $n)

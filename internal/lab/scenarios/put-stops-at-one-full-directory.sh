@@ -1,9 +1,5 @@
 #!/usr/bin/env bash
-# One subdirectory that is over its quota ends all of "put -r": files that no quota limits are not saved and not named,
-# on every run. Breaks A115 and B110: only silence, an alarm or an interruption may end a transfer.
-# Cause: "refusals" in internal/access/transfer/walk.go lacks ErrOverQuota, so putter.save (put.go) fails the walk.
-# CONTROL=1 gives the subdirectory enough room.
-# Open bug: expected to fail.
+# A115, B110. "put -r" must save the other files, though one subdirectory is over its quota. CONTROL=1 gives that enough room.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 for d in $(seq 10); do mkdir -p $T/proj/src/d$d; for f in $(seq 30); do echo "$d $f" > $T/proj/src/d$d/f$f; done; done

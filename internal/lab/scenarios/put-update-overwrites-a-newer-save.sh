@@ -1,8 +1,5 @@
 #!/usr/bin/env bash
-# with 0. A111 (--update keeps a file whose time is later
-# in the target). Cause: putEntry in internal/access/transfer/put.go compares with the tree as it was when the command
-# began, and send writes with no IfVersion. CONTROL=1 has the colleague save before put begins.
-# Open bug: expected to fail.
+# A111. While "put -r --update" runs, a colleague saves one of its files. That save must stay. CONTROL=1: it comes before put begins.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --users admin,dev >/dev/null 2>&1 || exit 2
 mkdir -p $T/src; echo base >$T/src/z.conf; touch -d '3 days ago' $T/src/z.conf; as admin put -r $T/src /p >/dev/null || exit 2

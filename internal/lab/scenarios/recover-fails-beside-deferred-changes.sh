@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A --writeback mount has left a deferred change in Bob's home when the cluster is lost. After the restore and the administrator's
-# "resume", his "recover" exits with 4, and tells him to wait for a resume and run "recover". Only a second one works. Breaks B64.
-# Cause: afterDeferred (internal/cli/home.go) runs SaveDeferred before "recover" too, and returns the alarm that this has just raised.
-# CONTROL=1: nothing is deferred.
-# Open bug: expected to fail.
+# B64. A --writeback mount has left a deferred change in Bob's home when the cluster is lost. After the restore and "resume",
+# his first "recover" must work. CONTROL=1: nothing is deferred.
 . "$(dirname "$0")/restored.bash"
 as bob mkdir /w || exit 2
 node backup

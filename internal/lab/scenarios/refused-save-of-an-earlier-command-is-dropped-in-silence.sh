@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A "put" gets no answer in an outage: "The update is signed and may still apply. This device's next command settles it".
-# The servers return, and a colleague renames the directory. The next command sends the save again, it is refused, and no
-# word is said: exit 0 and nothing on standard error. Breaks A98 (the next command "says how it ended").
-# Cause: concludeUpdate (internal/device/save.go) speaks of an earlier run's update only if it is OK or void.
-# CONTROL=1: nobody renames anything.
-# Open bug: expected to fail.
+# A98. A "put" gets no answer in an outage, and a colleague then renames its directory. The next command sends it again, and must say
+# that it was refused. CONTROL=1: nobody renames anything.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 && as alice mkdir /src && echo old | as alice put - /src/f || exit 2
 "$FG" dev down $C >/dev/null 2>&1

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A directory was scratch at the time of the backup, and has been made an ordinary one since. After a restore, "resume" leaves it
-# scratch, and no line of what it prints says so. A snapshot that is made afterwards then loses its file there, as "expired".
-# Breaks A62 (resume sets lost rules again where it can, and lists other losses), and so B42.
-# Cause: LacksRule (internal/core/verify/branch.go) and facts (client/resume.go) both ignore Rule.Scratch.
-# The short retention only makes rounds of collection come sooner. CONTROL=1: the backup is made after the change of the rule.
-# Open bug: expected to fail.
+# A62, B42. A directory was scratch at the time of the backup, and has been made an ordinary one since. After a restore, "resume"
+# must make it one again, or say that it is scratch. CONTROL=1: the backup is made after the change of the rule.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $T/backup >/dev/null || exit 2; }

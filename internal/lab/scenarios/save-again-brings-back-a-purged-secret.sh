@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# After the backup, Bob saves a secret by mistake, and Alice removes and purges it. After a restore she purges again, as docs/space.md
-# says, and is told that the history has no such file. Bob's "recover --save-again" then uploads the secret from his record, under a
-# new root block, although his device knows it to be purged. It is a present file again, for everybody to read.
-# CONTROL=1: there is no restore.
+# B70. After the backup, Bob saves a secret, and Alice purges it. After a restore, his "recover --save-again" must not upload it
+# again from his record. CONTROL=1: there is no restore.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $T/backup >/dev/null || exit 2; }

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# After the backup, Bob rewrites a file of 1 MB on a plain mount with "command >file". That is two saves: the shell's cut, and the
-# contents. After a restore the file has its good old version. "recover --save-again" then repeats the cut, cannot repeat the
-# contents, and leaves everybody an empty file. It says only that the write was NOT saved again. Breaks B64 (nobody's work is
-# destroyed), though "log" has the old version until it expires. Cause: SaveAgain (client/cutoff.go) repeats each write without
-# looking whether a later one of that path is beyond reach. CONTROL=1: the file is rewritten by "put", in one save.
-# Open bug: expected to fail.
+# B64. After the backup, Bob rewrites a file of 1 MB on a mount with "command >file", which is two saves. After a restore its new
+# contents cannot be had, so "recover --save-again" must not repeat the truncation. CONTROL=1: "put" rewrites it, in one save.
 . "$(dirname "$0")/restored.bash"
 head -c 1M /dev/urandom | as carol put - /report || exit 2
 node backup

@@ -1,11 +1,6 @@
 #!/usr/bin/env bash
-# After the backup, Bob renames /release to /release-1, and starts a new /release/app. Carol removes that new draft. After a restore,
-# Carol's "recover --save-again" removes the old /release/app in its place, and Bob's then renames the emptied directory. Both exit
-# with 0 and say that all was saved again. A file that both the backup and the lost history had is gone, and only "log" has it.
-# Breaks B64 (nobody's work is destroyed, in any order). Cause: resaver.alter (client/repeat.go) removes a version from before the
-# split even if followsOthers says that a colleague had changed names first, and renameDir does not bring back what has left
-# the directory, as copyInstead does for a file. CONTROL=1: Bob recovers first.
-# Open bug: expected to fail.
+# B64. After the backup, Bob renames /release, and starts a new /release/app, which Carol removes. After a restore, her
+# "recover --save-again" must not remove the old /release/app in its place. CONTROL=1: Bob recovers first.
 . "$(dirname "$0")/restored.bash"
 echo "version 1" | as bob put - /release/app && as carol ls / >/dev/null || exit 2
 node backup

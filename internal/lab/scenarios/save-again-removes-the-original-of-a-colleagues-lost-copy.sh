@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# After the backup, Bob copies a large file to /archive, and Carol checks the copy and removes the original. After a restore, Bob's
-# copy cannot be saved again, but Carol's removal is repeated, and exits with 0. Contents that both the backup and the lost history
-# had are under no name. One device's "copy, then delete" is guarded; two devices' is not. CONTROL=1: Bob removes the original.
+# B64. After the backup, one user copies a large file, and another removes the original. After a restore the copy cannot be made
+# again, so "recover --save-again" must not repeat the removal. CONTROL=1: one user does both.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $T/backup >/dev/null || exit 2; }

@@ -1,11 +1,7 @@
 #!/usr/bin/env bash
-# The cluster is upgraded by docs/upgrading.md, and lost after Ada's "root init", before the new backup. The backup of step 1 is
-# restored. Bob is an administrator in it, has not worked since, and is given the root key. His "resume --root-key FILE" refuses: it
-# wants to make new root keys, and tells him to choose another file. If he does, Carol, who knew the true keys, cannot recover.
-# Ada can then no longer resume either. Breaks B64. Cause: Root.firstCharter (client/rootsetup.go) makes new keys whenever
-# the device has seen no charter, even if it was given an existing root key.
+# B64. A backup from before "root init" is restored. Bob is an administrator in it, has not worked since, and is given the root key.
+# His "resume" must not lead him to make new root keys, under which Carol, who knew the true ones, could not recover.
 # CONTROL=1: Bob reads once after "root init". OLD_ee36c88 names that release's program, which is otherwise built.
-# Open bug: expected to fail.
 . "$(dirname "$0")/runbook.bash"
 new=$FG
 FG=${OLD_ee36c88:-$T/old/forkguard}
