@@ -152,11 +152,13 @@ func Open(c Config) (*Device, error) {
 		d.sealer.unpinned = true
 		d.sealer.unsealedSince = time.Now().Add(-sealOverdue)
 	}
+	d.former.Store(readFormerAddress(c.Dir))
 	d.job.resume()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.policyChanged()
 	d.session.attendIfNamed()
+	d.running.Go(d.session.followNodes)
 	return d, nil
 }
 

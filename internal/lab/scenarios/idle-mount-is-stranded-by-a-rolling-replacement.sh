@@ -1,11 +1,6 @@
 #!/usr/bin/env bash
-# Bob's mount is running, on a sound network, but nobody uses it for a minute. Meanwhile the three nodes are replaced one by one,
-# as the manual says: add, start, "node remove", stop. From then on every call on the mount hangs or fails. The manual's cure for a device
-# that was AWAY, "forkguard join INVITATION", does not help the running mount either. Promise B10 (no failed call).
-# Cause: a device learns the policy only in the reply to a request of its own. Nodes do not tell an idle session of new nodes, not even a
-# draining one, and a device whose node hangs up does not call another until it has work (connect, internal/device/session.go).
-# CONTROL=1 uses the mount once during the replacement.
-# Open bug: expected to fail.
+# Bob's mount is running, but nobody uses it, while the three nodes are replaced one by one as the manual says.
+# It must still work afterwards. CONTROL=1 uses the mount once during the replacement.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; enrol bob
 mount_as bob; mkdir $T/bob/before || bug "the mount does not work"

@@ -1,12 +1,7 @@
 #!/usr/bin/env bash
 # A job is fetching a large file when its token's time is up (WHY=expiry, the default), or when the token is revoked
-# (WHY=token), or a device is revoked during its download (WHY=device). The servers are healthy and refuse it at once.
-# But it waits out all of --timeout, and exits with 3: "no answer from the servers", and is sent to "cluster status".
-# Breaks A102 (a token ends, "and its jobs are told which") and A120 (--timeout counts only the servers' silence).
-# Cause: calls for blocks (internal/rpc/blockrpc) take a node's refusal to admit them for an outage, and try for
-# ever. Only the session (internal/device/job.go, notAdmitted) understands that refusal.
+# (WHY=token), or a device is revoked during its download (WHY=device). It must be told so, and not that the servers are silent.
 # CONTROL=1 lets the token last.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 head -c 80M /dev/urandom >$T/big

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A job streams a large file to a slow reader. Meanwhile the cluster grows from three nodes to eight, and node 0 is retired with
-# "node remove" and then stopped, all as the manual says. The cluster is whole and every node is ready, yet the read stops at the first
-# block whose three owners are all new, and fails with "no answer from the servers", whatever the timeout. Promise B10 (no failed call).
-# Cause: File.fetch (client/file.go) brings the list of nodes up to date only once EVERY node that it knows has denied the block.
-# One of those is gone (or merely down), so blockrpc's hedgedCall.run asks the old nodes for ever. CONTROL=1 keeps node 0.
-# Open bug: expected to fail.
+# A job streams a large file to a slow reader. Meanwhile the cluster grows from three nodes to eight, and node 0 is retired and stopped.
+# The read must learn of the new nodes, and end well. CONTROL=1 keeps node 0.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2
 head -c 200M /dev/urandom >$T/f

@@ -1,0 +1,12 @@
+# An idle mount lost its cluster
+
+Date: 2027-01-09. Status: fixed.
+
+Found by an independent test of the operator's runbooks. All nodes were replaced while nobody used it, and every later call hung.
+
+**Cause.** A device learnt the policy only from replies to its own requests.
+
+**Fix.** A node that is drained, removed or moved sends its idle devices away. Each then asks for the amendments, and makes a read if they change the nodes. An idle device also asks every 30 to 60 s, which costs a handshake.
+It does not ask when a node merely hangs up, since a crash would send all its idle devices to the others at once.
+
+**Tests.** `idle-mount-is-stranded-by-a-rolling-replacement`.
