@@ -161,7 +161,7 @@ func (s *Store) Sync() error {
 		return diskError(err)
 	}
 	writes := s.unsynced.take()
-	err := s.disk.Sync()
+	err := s.writes.do(s.disk.Sync)
 	setbacks := s.disk.Setbacks()
 	for _, w := range writes {
 		if w.setbacks != setbacks {

@@ -2,6 +2,7 @@ package blocks
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -136,6 +137,7 @@ type repairBlock struct {
 	pack.Info
 	surplus bool
 	waiting int  // other owners, and their stand-ins, that are not yet known to hold it
+	noRoom  int  // how many of those are full, and have been given a stand-in
 	doubted bool // an owner goes by another list of nodes, and might hand it back
 	claimed bool // by the owner that is being supplied
 	sent    bool // to some owner in this round, which therefore has a good copy
@@ -189,10 +191,12 @@ func (s *Store) repairBlocks(v *membership, batch []pack.Info, requests refillRe
 		}
 	}
 	for _, b := range stocks {
+		// A node that drains cannot wait for a full owner, if that has a stand-in.
+		isElsewhere := b.waiting == 0 || v.leaving && b.waiting == b.noRoom && b.vacancies == 0
 		switch {
 		case b.waiting == 0 && !b.surplus:
 		// A use since the listing has yet to be passed on, so Drop refuses.
-		case b.waiting == 0 && !b.doubted && s.members.Load() == v && s.disk.Drop(b.Hash, b.Used):
+		case isElsewhere && !b.doubted && s.members.Load() == v && s.disk.Drop(b.Hash, b.Used):
 			s.counts.handedOff.Add(1)
 			s.counts.handedOffBytes.Add(int64(b.Size))
 		default:
@@ -237,7 +241,7 @@ func (s *Store) supply(v *membership, n *format.Node, share []*repairBlock) bool
 		b.claimed = answer.Held[i]
 		// An owner answers from its index. If it is sent the block anyway, it reads its own copy and
 		// replaces a bad one. Before a drop one owner must, and all if fewer copies than usual are left.
-		lastChance := b.waiting == 1 && !b.sent
+		lastChance := (b.waiting == 1 || v.leaving && b.waiting-b.noRoom == 1) && !b.sent
 		mustRead := b.surplus && !b.doubted && (lastChance || v.active < blockrpc.Replicas)
 		if b.claimed && !mustRead {
 			b.waiting--
@@ -250,7 +254,7 @@ func (s *Store) supply(v *membership, n *format.Node, share []*repairBlock) bool
 	for batch := range blockrpc.Batches(unsent, func(b *repairBlock) int { return b.Size }) {
 		sent, err := s.copyTo(n, batch)
 		if err != nil {
-			noteRefused(n, unsent)
+			noteRefused(n, unsent, err)
 			return false
 		}
 		unsent = unsent[len(batch):]
@@ -260,11 +264,15 @@ func (s *Store) supply(v *membership, n *format.Node, share []*repairBlock) bool
 }
 
 // noteRefused has the next node stand in for one that lacks blocks and cannot take them, as when it is full.
-func noteRefused(n *format.Node, unsent []*repairBlock) {
+func noteRefused(n *format.Node, unsent []*repairBlock, why error) {
 	for _, b := range unsent {
-		if !b.claimed {
-			b.vacancies++
-			b.homes = without(b.homes, n)
+		if b.claimed {
+			continue
+		}
+		b.vacancies++
+		b.homes = without(b.homes, n)
+		if errors.Is(why, blockrpc.ErrFull) {
+			b.noRoom++
 		}
 	}
 }

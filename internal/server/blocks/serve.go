@@ -128,6 +128,9 @@ func (s *Store) newLoan() *bufpool.Buffers {
 func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (codec.Value, error) {
 	switch kind {
 	case blockrpc.KindPing:
+		if s.writes.hang() {
+			return nil, errDiskHangs
+		}
 		mine := s.space()
 		return &blockrpc.Pong{Generation: s.generation.Load(), Full: mine.full, Free: mine.free, CutOff: s.CutOff != nil && s.CutOff()}, nil
 	case blockrpc.KindRefill:
@@ -281,7 +284,7 @@ func (s *Store) hold(blocks []pack.Block) error {
 		// Readers ask the best owner, so the others' memory is better spent on blocks of their own.
 		blocks[i].Cold = len(b.Data) > pack.Small && slices.IndexFunc(v.ranked(b.Hash), s.isSelf) != 0
 	}
-	err := s.disk.Put(s.withoutPurged(blocks))
+	err := s.writes.do(func() error { return s.disk.Put(s.withoutPurged(blocks)) })
 	stray := func(b pack.Block) bool { return !slices.ContainsFunc(blockrpc.Owners(v.ranked(b.Hash)), s.isSelf) }
 	if s.remote != nil || s.members.Load() != v || slices.ContainsFunc(blocks, stray) {
 		s.wantRepair()

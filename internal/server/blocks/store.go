@@ -99,6 +99,7 @@ type Store struct {
 	unwritten   unwritten
 	unsynced    unsynced
 	syncing     sync.Mutex
+	writes      diskWrites
 	outbox      outbox
 	freed       freed
 

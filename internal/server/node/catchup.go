@@ -14,6 +14,8 @@ import (
 const (
 	markerEvery   = 100 * time.Millisecond
 	markerTimeout = 2 * time.Second
+	// A slow log gets more time, up to this.
+	maxMarkerTimeout = 30 * time.Second
 )
 
 // A marker is shorter than any item for the ledger, which starts with a hash.
@@ -29,11 +31,16 @@ type markers struct {
 	next     *markerRound // not yet proposed
 	proposed map[marker]*markerRound
 	last     time.Time // when one was proposed
+
+	took     time.Duration // by the last that was applied
+	late     marker        // one that was given up, and may yet show how long the log takes
+	lateSent time.Time     // of that one, or zero
 }
 
 type markerRound struct {
 	done chan struct{}
 	err  error
+	sent time.Time
 }
 
 // catchUp returns once the node has applied all that was committed before the call.
@@ -53,24 +60,38 @@ func (m *markers) send() {
 	var id marker
 	rand.Read(id[:])
 	m.mu.Lock()
+	m.last = time.Now()
+	m.next.sent = m.last
 	m.proposed[id] = m.next
 	m.next = nil
-	m.last = time.Now()
+	patience := min(markerTimeout+2*m.took, maxMarkerTimeout)
 	m.mu.Unlock()
 	if m.propose(id[:]) != nil {
 		m.end(id, errBehind)
 		return
 	}
-	time.AfterFunc(markerTimeout, func() { m.end(id, errBehind) })
+	time.AfterFunc(patience, func() { m.end(id, errBehind) })
 }
 
 // end wakes those who wait for a marker, if it is this node's and they still do.
 func (m *markers) end(id marker, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if round := m.proposed[id]; round != nil {
-		delete(m.proposed, id)
-		round.err = err
-		close(round.done)
+	if id == m.late && err == nil {
+		m.took = time.Since(m.lateSent)
+		m.lateSent = time.Time{}
+	}
+	round := m.proposed[id]
+	if round == nil {
+		return
+	}
+	delete(m.proposed, id)
+	round.err = err
+	close(round.done)
+	if err == nil {
+		m.took = time.Since(round.sent)
+	} else if time.Since(m.lateSent) > maxMarkerTimeout {
+		m.late = id
+		m.lateSent = round.sent
 	}
 }

@@ -37,3 +37,19 @@ func TestThoseWhoWaitShareAMarkerThatIsNewerThanTheirCall(t *testing.T) {
 		}
 	})
 }
+
+func TestMarkersWaitLongerOnceOneHasComeLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &markers{proposed: map[marker]*markerRound{}}
+		m.propose = func(item []byte) error {
+			time.AfterFunc(5*time.Second, func() { m.end(marker(item), nil) })
+			return nil
+		}
+		for range 3 {
+			m.catchUp()
+		}
+		if err := m.catchUp(); err != nil {
+			t.Error(err)
+		}
+	})
+}

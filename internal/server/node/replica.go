@@ -42,6 +42,7 @@ type replica struct {
 	running            sync.WaitGroup
 	close              func() error
 	markers            markers
+	generations        *generations
 	awaitingCheckpoint atomic.Bool           // applying waits for a checkpoint
 	stalled            atomic.Pointer[error] // why that checkpoint has failed, if it has
 
@@ -80,6 +81,7 @@ func (n *Node) openReplica() (*replica, error) {
 	if err := r.openLedger(); err != nil {
 		return nil, err
 	}
+	r.generations = n.openGenerations()
 	r.membersMu.Lock()
 	log, err := raftlog.Open(raftlog.Config{
 		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
@@ -88,7 +90,7 @@ func (n *Node) openReplica() (*replica, error) {
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
 		LastVoters: n.membership.lastVoters(), CommittedVoters: n.membership.committedVoters(n.cluster.ID), MayHaveRun: n.membership.mayHaveRun(),
-		MustHear: n.membership.mustHear(), AwaitsIntroductions: true,
+		MustHear: n.membership.mustHear(), AwaitsIntroductions: true, WentBack: r.generations.wentBack,
 		SaveVoters: func(last []format.NodeID, committed raftlog.CommittedVoters) error {
 			return n.membership.saveVotersOf(n.cluster.ID, last, committed)
 		},
@@ -99,6 +101,7 @@ func (n *Node) openReplica() (*replica, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.current.Load().close())
 	}
+	r.countGeneration()
 	r.membersChanged()
 	r.running.Go(r.checkpointLoop)
 	r.running.Go(r.watchLeader)
@@ -316,6 +319,7 @@ func (r *replica) checkpointLoop() {
 			ticker.Reset(pause())
 			r.checkpoint()
 			r.node.membership.retry()
+			r.countGeneration()
 		case <-r.hurry:
 			r.checkpoint()
 		}

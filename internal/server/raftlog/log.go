@@ -86,6 +86,8 @@ type Config struct {
 	CommittedVoters CommittedVoters
 	// MayHaveRun says that LastVoters may have been lost. Such a node founds no history.
 	MayHaveRun bool
+	// WentBack says that Dir is known to be older than it once was.
+	WentBack bool
 	// MustHear are nodes that have shown this one's folder to be from before they were added.
 	MustHear []format.NodeID
 	// AwaitsIntroductions has a survey give such nodes time to call: see Status.Surveyed.
