@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"io/fs"
 	"math"
 	"syscall"
@@ -283,9 +284,11 @@ func (f *fileSystem) truncateByPath(ctx context.Context, n *node, in *fuse.SetAt
 		return err
 	}
 	return f.finish(ctx, n, func() error {
-		if err := f.save(f.life, n); err != nil {
+		cutsOffAppends := n.draft != nil && !n.draft.positioned && int64(request.Size) <= n.draft.kept
+		if err := f.save(f.life, n); err != nil && !(cutsOffAppends && errors.Is(err, client.ErrOverQuota)) {
 			return err
 		}
+		hasOthersWrites := n.draft != nil
 		// Descriptors that have an older version would move once this is saved, so they may now.
 		if outdated {
 			if err := f.catchUp(f.life, n); err != nil {
@@ -299,7 +302,13 @@ func (f *fileSystem) truncateByPath(ctx context.Context, n *node, in *fuse.SetAt
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if err != nil && n.draft != nil && !n.gone {
+		switch {
+		case err == nil || n.draft == nil || n.gone:
+		case hasOthersWrites:
+			if n.draft.positioned {
+				n.dropWrites()
+			}
+		default:
 			n.dropDraft()
 			n.info = before
 			n.markPagesStale()

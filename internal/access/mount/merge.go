@@ -129,6 +129,7 @@ func (f *fileSystem) resumeCut(n *node, handle uint64, offset int64) error {
 	n.yielded = nil
 	n.draft = f.newDraft(n)
 	n.draft.truncate(y.cut)
+	n.noteSize(y.size)
 	n.markPagesStale()
 	return nil
 }
@@ -144,7 +145,7 @@ func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
 	case d.lostItsLock():
 		return d.doomed // The change then fails: see continuesDropped.
 	case kind.appends:
-		return !d.positioned || d.isRewrite() && !d.isBare()
+		return n.lastCall != callAwaitsSave && (!d.positioned || d.isRewrite() && !d.isBare())
 	case kind.positioned:
 		return d.positioned || d.isBare() || kind.resizes && kind.size <= d.kept
 	}

@@ -76,7 +76,7 @@ type node struct {
 	endMayMove bool // the draft has only writes that may be appends
 	extended   bool // it has, whether or not a program has seen that
 	watched    bool // see watchEnd
-	midCall    bool // its last append may be a part of a longer call
+	lastCall   callState
 
 	pages       pageState
 	kernelSize  sizeBounds

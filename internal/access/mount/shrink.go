@@ -4,9 +4,12 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -14,14 +17,18 @@ import (
 )
 
 // The kernel pads a file with zeros up to the size that it has, and no notice lowers that. So when a node
-// moves to a shorter version, the mount has the kernel ask: see kernel.Conn.SyncSize.
+// moves to a shorter version, the mount has the kernel ask: see kernel.Conn.SyncSize. A truncation on this
+// machine lowers the kernel's size only once its call is answered. Until then, in both cases, no read of pages may come back short.
 
 // A shrinkage says whether the kernel may have too large a size for a node.
 type shrinkage struct {
 	// These are guarded by fileSystem.mu.
-	count, shown int // how often another version has shortened it, and the kernel has learnt that
+	count, shown    int    // how often another version has shortened it, and the kernel has learnt that
+	cuts, cutsShown int    // the same for truncations on this machine
+	cutter          uint64 // the handle of the last of those, or 0
 	// storing is held from reading a size to the end of the notice that raises the kernel's to it.
-	storing sync.Mutex
+	storing   sync.Mutex
+	announced atomic.Int64 // that size meanwhile, or 0
 }
 
 func (f *fileSystem) mayBePadded(n *node) bool {
@@ -36,14 +43,7 @@ func (f *fileSystem) lowerSize(ctx context.Context, n *node) error {
 	if !f.mayBePadded(n) {
 		return nil
 	}
-	done := make(chan error, 1)
-	go func() { done <- f.syncSize(n) }()
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return detached(ctx, func() error { return f.syncSize(n) })
 }
 
 func (f *fileSystem) syncSize(n *node) error {
@@ -82,26 +82,100 @@ func (f *fileSystem) lowerSizeForReaders(ctx context.Context, n *node) {
 	}
 }
 
-// checkPadding fails a read of pages that has come back short, if the kernel might show zeros for the rest. Its wait has
-// a limit, as the kernel may need those pages to lower the size. If that was reading ahead, it asks again for the one that it needs.
-func (f *fileSystem) checkPadding(ctx context.Context, n *node) error {
-	f.lowerSizeForReaders(ctx, n)
-	if f.mayBePadded(n) {
-		return syscall.EIO
-	}
-	return nil
+// noteCut records that a request has shortened n. The caller holds n's lock.
+func (f *fileSystem) noteCut(n *node, handle uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.shrinkage.cuts++
+	n.shrinkage.cutter = handle
 }
 
-// lookupForSync answers the lookup by which kernel.Conn.SyncSize reaches a node, and reports whether this is one.
+// noteClose records that all calls through a handle have returned.
+func (f *fileSystem) noteClose(n *node, handle uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n.shrinkage.cutter == handle && n.writers == 1 {
+		n.shrinkage.cutsShown = n.shrinkage.cuts
+	}
+}
+
+// errGrown says that a file has grown since a read came to its end.
+var errGrown = errors.New("the file has grown")
+
+// checkPadding comes after a read of pages has ended early, at an offset. It returns once the kernel will show no zeros for the rest. That
+// lowers its size before it waits for those pages. If it takes too long, the read fails, and the kernel asks again for the page that it needs.
+func (f *fileSystem) checkPadding(ctx context.Context, n *node, end int64) error {
+	f.mu.Lock()
+	cuts := n.shrinkage.cuts
+	isCut := n.shrinkage.cutsShown < cuts
+	f.mu.Unlock()
+	if f.mayBePadded(n) {
+		go f.syncSize(n)
+	} else if !isCut {
+		return nil
+	}
+	brief, cancel := context.WithTimeout(ctx, briefWait)
+	defer cancel()
+	for {
+		size, err := f.askSize(brief, n)
+		if err != nil && (brief.Err() != nil || f.mayBePadded(n)) {
+			return syscall.EIO
+		}
+		if err != nil { // The mount's folder is covered. All that is left is to give the truncation time to return.
+			size, err = 0, pause(ctx, releaseGrace)
+		}
+		f.mu.Lock()
+		hasGrown := n.info.Size > end
+		if size <= n.info.Size {
+			n.shrinkage.cutsShown = max(n.shrinkage.cutsShown, cuts)
+		}
+		f.mu.Unlock()
+		switch {
+		case size <= end:
+			return err
+		case hasGrown:
+			return errGrown
+		}
+		_ = pause(brief, time.Millisecond) // The next question fails if this does.
+	}
+}
+
+// askSize returns the size that the kernel has for n, or is about to have from a notice.
+func (f *fileSystem) askSize(ctx context.Context, n *node) (int64, error) {
+	announced := n.shrinkage.announced.Load()
+	var size int64
+	err := detached(ctx, func() (err error) {
+		size, err = f.conn.Size(n.id)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return max(size, announced), nil
+}
+
+// detached waits for a call into the kernel, which goes on alone if ctx ends.
+func detached(ctx context.Context, call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// lookupForSync answers the lookup by which kernel.Conn.SyncSize or Size reaches a node, and reports whether this is one.
 func (f *fileSystem) lookupForSync(thread uint32, name string, out *fuse.EntryOut) bool {
-	if !kernel.Thread(thread).IsCaller() {
+	if !kernel.Thread(thread).IsAsker() && !kernel.Thread(thread).IsCaller() {
 		return false
 	}
 	id, ok := kernel.NodeNamed(name)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if n := f.nodes[id]; ok && n != nil {
-		f.withholdSize(n)
+		_ = f.conn.DropAttributes(n.id) // so that the kernel ignores this size. It fails if that has no such inode.
 		n.introduce(out)
 	}
 	return ok
@@ -115,8 +189,9 @@ func (f *fileSystem) setAttrForSync(id uint64, out *fuse.AttrOut) fuse.Status {
 	if n == nil {
 		return fuse.ENOENT
 	}
+	n.noteBetweenCalls()
 	// Were it this answer that raised the size, newer kernels would fill the last page with zeros.
-	for f.growsUnderInodeLock(n) {
+	for n.hasGrownUnshown() {
 		resizes := n.resizes
 		f.mu.Unlock()
 		err := f.storeLastByte(n, resizes)

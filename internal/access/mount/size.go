@@ -19,6 +19,9 @@ import (
 type sizeBounds struct {
 	least, most int64
 	known       bool
+	// sizes has, in order, those within the bounds that it can really have. Up to vagueTo, any may be among them.
+	sizes   []int64
+	vagueTo int64
 	// emptiers has the handles that were opened with O_TRUNC. The kernel takes the size for 0
 	// when such an open returns, whatever was written meanwhile, and does not say when that is.
 	emptiers []uint64
@@ -70,6 +73,20 @@ func (b *sizeBounds) include(size int64) {
 	}
 	b.least = min(b.least, size)
 	b.most = max(b.most, size)
+	b.list(size)
+}
+
+// maxSizes bounds how many a node remembers.
+const maxSizes = 64
+
+func (b *sizeBounds) list(size int64) {
+	if i, found := slices.BinarySearch(b.sizes, size); !found {
+		b.sizes = slices.Insert(b.sizes, i, size)
+	}
+	if len(b.sizes) > maxSizes {
+		b.vagueTo = max(b.vagueTo, b.sizes[0])
+		b.sizes = slices.Delete(b.sizes, 0, 1)
+	}
 }
 
 // noteAnswer records that the kernel is told a file's size.
@@ -87,6 +104,7 @@ func (b *sizeBounds) raise(end int64) {
 	b.include(end)
 	if len(b.emptiers) == 0 {
 		b.least = max(b.least, end)
+		b.sizes = slices.DeleteFunc(b.sizes, func(size int64) bool { return size < b.least })
 	}
 }
 
@@ -99,11 +117,22 @@ func (f *fileSystem) noteResize(n *node, size int64) {
 
 // isAppend reports whether a write belongs at the end of its file. The request has the descriptor's flags, and
 // not the call's. But the kernel gives an append its own size as the offset, so any other shows RWF_NOAPPEND.
-func (f *fileSystem) isAppend(n *node, in *fuse.WriteIn) bool {
+// One that lies between two such sizes fails: were the list incomplete, an append would overwrite another machine's.
+func (f *fileSystem) isAppend(n *node, in *fuse.WriteIn) (bool, error) {
 	offset := int64(in.Offset)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return in.Flags&syscall.O_APPEND != 0 && (offset == n.info.Size || n.kernelSize.allow(offset))
+	b := &n.kernelSize
+	hasFlag := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	if !hasFlag || offset != n.info.Size && !b.allow(offset) {
+		return false, nil
+	}
+	isAnEnd := offset == n.info.Size || !b.known || offset <= b.vagueTo || slices.Contains(b.sizes, offset)
+	mayOvertakeAPart := in.Flags&syscall.O_DIRECT != 0
+	if !isAnEnd && !mayOvertakeAPart {
+		return false, syscall.ESTALE
+	}
+	return true, nil
 }
 
 // maxFormerEnds bounds how many a node remembers.
@@ -202,14 +231,7 @@ func (f *fileSystem) showSizeBy(ctx context.Context, n *node, raise func(n *node
 	if shown {
 		return nil
 	}
-	done := make(chan error, 1)
-	go func() { done <- raise(n, resizes) }() // The kernel may wait for a read of that page.
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return detached(ctx, func() error { return raise(n, resizes) }) // The kernel may wait for a read of that page.
 }
 
 func (f *fileSystem) storeLastByte(n *node, resizes int) error {
@@ -220,6 +242,7 @@ func (f *fileSystem) storeLastByte(n *node, resizes int) error {
 	err := n.with(f.life, func() (err error) {
 		f.mu.Lock()
 		size = min(size, n.info.Size)
+		n.shrinkage.announced.Store(size)
 		n.kernelSize.include(size)
 		n.pages.filledTo = max(n.pages.filledTo, size)
 		var shown contentReader = f.baseOf(n)
@@ -238,6 +261,7 @@ func (f *fileSystem) storeLastByte(n *node, resizes int) error {
 	if err == nil && size > 0 {
 		_ = f.conn.Store(n.id, size-1, last) // It fails if the kernel has no such inode.
 	}
+	n.shrinkage.announced.Store(0)
 	n.shrinkage.storing.Unlock()
 	if err != nil {
 		return err

@@ -88,12 +88,16 @@ func (f *fileSystem) hideCachedWrite(ctx context.Context, n *node, written clien
 	f.dropWrittenPages(ctx, n, written)
 }
 
+// hasGrownUnshown reports whether the kernel has yet to learn a larger size. The caller holds mu.
+func (n *node) hasGrownUnshown() bool {
+	return n.resizesShown < n.resizes && n.shrinkage.shown == n.shrinkage.count
+}
+
 // growsUnderInodeLock reports whether the kernel has yet to learn a size that it must take while no write is under way.
 // It may have copied an append to the old end, where a larger size would show it in place of another machine's. The caller holds mu.
 func (f *fileSystem) growsUnderInodeLock(n *node) bool {
-	hasGrown := n.resizesShown < n.resizes && n.shrinkage.shown == n.shrinkage.count
 	isShared := n.writers > 0 && n.opens > 1
-	if !hasGrown || !isShared || f.isLocked(n) {
+	if !n.hasGrownUnshown() || !isShared || f.isLocked(n) {
 		return false
 	}
 	return slices.ContainsFunc(f.handlesOn(n), func(h handle) bool { return h.writes && !h.direct })

@@ -201,6 +201,7 @@ func (f *fileSystem) restartIfDoomed(n *node, by author) {
 	n.draft.discard()
 	n.draft = n.draft.blank(n.draft.base)
 	n.draft.nameless = true
+	n.noteSize(0)
 	n.info.Size = 0
 	n.markPagesStale()
 	go f.dropStalePages(n)

@@ -22,13 +22,18 @@ type caller struct {
 	calls  chan func()
 }
 
-// ownCaller must first be called before this process mounts anything: closing a copy of a descriptor is a request too.
-var ownCaller = sync.OnceValues(func() (*caller, error) {
+// These must first be called before this process mounts anything: closing a copy of a descriptor is a request too.
+var (
+	ownCaller = sync.OnceValues(startCaller)
+	ownAsker  = sync.OnceValues(startCaller) // for calls that wait for no file's lock, and so must not queue behind those that do
+)
+
+func startCaller() (*caller, error) {
 	c := &caller{calls: make(chan func())}
 	started := make(chan error)
 	go c.run(started)
 	return c, <-started
-})
+}
 
 func (c *caller) run(started chan<- error) {
 	runtime.LockOSThread() // for good, so that no other goroutine gets this table
@@ -75,8 +80,16 @@ func (t Thread) IsCaller() bool {
 	return err == nil && t == c.thread
 }
 
+// IsAsker reports whether a request comes from [Conn.Size].
+func (t Thread) IsAsker() bool {
+	c, err := ownAsker()
+	return err == nil && t == c.thread
+}
+
 // nodeNameLength is more than any entry's name has.
 const nodeNameLength = 256
+
+func nameOf(node uint64) string { return fmt.Sprintf("%0*d", nodeNameLength, node) }
 
 // NodeNamed returns the node that [Conn.SyncSize] means by a name.
 func NodeNamed(name string) (node uint64, ok bool) {
@@ -93,8 +106,21 @@ func (c *Conn) SyncSize(node uint64) error {
 		return nil // Before Mount the kernel has no sizes.
 	}
 	return c.callInRoot(func(root int) error {
-		return unix.Fchownat(root, fmt.Sprintf("%0*d", nodeNameLength, node), -1, -1, unix.AT_SYMLINK_NOFOLLOW)
+		return unix.Fchownat(root, nameOf(node), -1, -1, unix.AT_SYMLINK_NOFOLLOW)
 	})
+}
+
+// Size returns the size that the kernel has for a node. The file system must answer a lookup
+// as for [Conn.SyncSize], and have the kernel ignore the attributes in that answer.
+func (c *Conn) Size(node uint64) (int64, error) {
+	if c.fd == 0 {
+		return 0, nil
+	}
+	var stat unix.Statx_t
+	err := c.callInRootBy(ownAsker, func(root int) error {
+		return unix.Statx(root, nameOf(node), unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+	})
+	return int64(stat.Size), err
 }
 
 // Visit has the kernel look up each name of a path in this file system. If one gives a directory
@@ -111,8 +137,10 @@ func (c *Conn) Visit(path string) error {
 }
 
 // callInRoot has the caller make a call, and gives it a descriptor of the mounted folder.
-func (c *Conn) callInRoot(call func(root int) error) error {
-	own, err := ownCaller()
+func (c *Conn) callInRoot(call func(root int) error) error { return c.callInRootBy(ownCaller, call) }
+
+func (c *Conn) callInRootBy(thread func() (*caller, error), call func(root int) error) error {
+	own, err := thread()
 	if err != nil {
 		return err
 	}

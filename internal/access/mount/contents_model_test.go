@@ -1,0 +1,363 @@
+//go:build linux
+
+package mount_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount"
+)
+
+var (
+	contentsSeed = flag.Uint64("contents-seed", 1, "the first seed of TestContentsAgainstAModel")
+	contentsRuns = flag.Uint64("contents-runs", 12, "how many seeds it tries")
+)
+
+// Two machines work on three files, through descriptors that stay open, and one of them loses and regains the right to write.
+// Every write is a token of its own. After each step a third client checks what is saved:
+//
+//   - The table has slots, and then appended tokens. It is only ever lengthened. A confirmed append
+//     stays, once, and so does a confirmed write under a lock until its slot is written again.
+//   - The log is appended to, emptied and rewritten. A confirmed append goes only through a later call, and a rewrite waits for its close.
+//   - The report is replaced by renames. It holds all that was written before the last one that succeeded.
+func TestContentsAgainstAModel(t *testing.T) {
+	cluster := startCluster(t)
+	setWriters := restrictedDir(t, cluster, "/d")
+	roots := [2]string{mountAs(t, cluster, "bob", mount.Options{}), mountAs(t, cluster, "carol", mount.Options{})}
+	for seed := *contentsSeed; seed < *contentsSeed+*contentsRuns; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := &contentsModel{
+				T: t, random: rand.New(rand.NewPCG(seed, 0)), observer: cluster.Client("alice"), setWriters: setWriters,
+				roots: roots, dir: fmt.Sprint("/d/", seed, "/"), hasRefusals: seed%2 == 0,
+			}
+			m.run(60)
+		})
+	}
+}
+
+const (
+	tokenSize = 8
+	freeSlots = 2 // of the table, which are written with no lock. As many follow that are written under one.
+)
+
+type contentsModel struct {
+	*testing.T
+	random      *rand.Rand
+	observer    *client.Client
+	setWriters  func(...string)
+	roots       [2]string
+	dir         string
+	hasRefusals bool
+	isRefusing  bool
+
+	steps       []string
+	tokens      int
+	table, log  modelFile
+	descriptors []*modelDescriptor
+	slots       [freeSlots][]string // what each locked one may hold
+	report      string
+}
+
+type modelFile struct {
+	name    string
+	largest int64           // no size of it can be larger
+	appends map[string]bool // that no later call has covered, and whether each is confirmed
+}
+
+type modelDescriptor struct {
+	*os.File
+	file    *modelFile
+	appends bool
+	pending []string // its appends since it last heard of an outcome
+}
+
+func (m *contentsModel) run(steps int) {
+	m.setWriters("alice", "bob", "carol")
+	check(m.T, os.Mkdir(m.roots[0]+m.dir, 0o755))
+	first := m.token()
+	m.table = modelFile{name: "table", largest: 2 * freeSlots * tokenSize, appends: map[string]bool{}}
+	m.log = modelFile{name: "log", largest: tokenSize, appends: map[string]bool{}}
+	m.slots = [freeSlots][]string{{first}, {first}}
+	m.report = first
+	write(m.T, m.anywhere("table"), strings.Repeat(first, 2*freeSlots))
+	write(m.T, m.anywhere("log"), first)
+	write(m.T, m.anywhere("report"), first)
+	for range steps {
+		m.step()
+		m.checkSaved()
+	}
+	for len(m.descriptors) > 0 {
+		m.close(m.descriptors[0])
+		m.checkSaved()
+	}
+}
+
+func (m *contentsModel) token() string {
+	m.tokens++
+	return fmt.Sprintf("<%06d>", m.tokens)
+}
+
+// anywhere returns a file's path on one of the machines.
+func (m *contentsModel) anywhere(name string) string { return m.roots[m.random.IntN(2)] + m.dir + name }
+
+func (m *contentsModel) oneIn(n int) bool { return m.random.IntN(n) == 0 }
+
+func (m *contentsModel) failf(format string, args ...any) {
+	m.Helper()
+	steps := strings.NewReplacer(m.roots[0]+m.dir, "bob:", m.roots[1]+m.dir, "carol:").Replace(strings.Join(m.steps, "\n"))
+	m.Fatalf("%s, after:\n%s", fmt.Sprintf(format, args...), steps)
+}
+
+// did records a call, and reports whether it has succeeded. With no refusals, only the log's rewrites can conflict.
+func (m *contentsModel) did(file *modelFile, err error, what ...any) bool {
+	m.steps = append(m.steps, strings.TrimSpace(fmt.Sprintln(append(what, err)...)))
+	isRefusal := m.hasRefusals && errors.Is(err, unix.EACCES)
+	isLoss := (m.hasRefusals || file == &m.log) && (errors.Is(err, unix.EIO) || errors.Is(err, unix.ESTALE))
+	if err != nil && !isRefusal && !isLoss {
+		m.failf("a call has failed for no reason")
+	}
+	return err == nil
+}
+
+func (d *modelDescriptor) String() string { return fmt.Sprintf("%s#%d", d.Name(), int(d.Fd())) }
+
+func (m *contentsModel) step() {
+	file := []*modelFile{&m.table, &m.log}[m.random.IntN(2)]
+	switch draw := m.random.IntN(40); {
+	case draw < 6 || len(m.descriptors) == 0:
+		m.open(file)
+	case draw < 8:
+		m.rewrite()
+	case draw < 10:
+		m.replaceReport()
+	case draw < 11:
+		at := m.anywhere(file.name)
+		m.did(file, os.Truncate(at, file.lengthen()), "truncate", at, file.largest)
+	case draw < 12:
+		at := m.anywhere(file.name)
+		if m.did(file, os.Rename(at, at+"+"), "rename", at) {
+			file.name += "+"
+		}
+	case draw < 15:
+		m.read(file)
+	case draw < 17 && m.hasRefusals:
+		m.toggleRefusal()
+	default:
+		m.use(m.descriptors[m.random.IntN(len(m.descriptors))])
+	}
+}
+
+func (f *modelFile) lengthen() int64 {
+	f.largest += tokenSize
+	return f.largest
+}
+
+func (m *contentsModel) toggleRefusal() {
+	m.isRefusing = !m.isRefusing
+	if m.isRefusing {
+		m.setWriters("alice", "carol")
+	} else {
+		m.setWriters("alice", "bob", "carol")
+	}
+	m.did(nil, nil, "refuse bob:", m.isRefusing)
+}
+
+func (m *contentsModel) open(file *modelFile) {
+	flags := []int{os.O_WRONLY | os.O_APPEND, os.O_RDWR | os.O_APPEND}[m.random.IntN(2)]
+	if file == &m.table && m.oneIn(2) {
+		flags = os.O_RDWR
+	}
+	if file == &m.log && m.oneIn(3) {
+		flags |= os.O_TRUNC
+	}
+	m.openWith(file, flags)
+}
+
+func (m *contentsModel) openWith(file *modelFile, flags int) *modelDescriptor {
+	if flags&os.O_TRUNC != 0 {
+		clear(file.appends)
+	}
+	opened, err := os.OpenFile(m.anywhere(file.name), flags, 0)
+	if err != nil {
+		m.did(file, err)
+		return nil
+	}
+	m.Cleanup(func() { opened.Close() })
+	d := &modelDescriptor{File: opened, file: file, appends: flags&os.O_APPEND != 0}
+	m.did(file, nil, "open", d, fmt.Sprintf("%#o", flags))
+	m.descriptors = append(m.descriptors, d)
+	return d
+}
+
+func (m *contentsModel) use(d *modelDescriptor) {
+	switch draw := m.random.IntN(14); {
+	case draw < 2:
+		m.close(d)
+	case draw < 5:
+		m.hear(d, m.did(d.file, d.Sync(), "fsync", d))
+	case draw < 6:
+		m.did(d.file, m.closeAsChild(d.File), "a child's close", d)
+	case draw < 7:
+		m.did(d.file, d.Truncate(d.file.lengthen()), "ftruncate", d, d.file.largest)
+	case draw < 8:
+		m.did(d.file, unix.Fallocate(int(d.Fd()), 0, 0, d.file.lengthen()), "fallocate", d, d.file.largest)
+	case d.appends:
+		token := m.token()
+		d.file.lengthen()
+		if _, err := d.WriteString(token); m.did(d.file, err, "append", d, token) {
+			d.pending = append(d.pending, token)
+			d.file.appends[token] = false
+		}
+	case d.file == &m.table && draw < 11:
+		m.writeSlot(d, m.random.IntN(freeSlots), m.token(), false)
+	case d.file == &m.table:
+		m.writeUnderLock(d)
+	}
+}
+
+func (m *contentsModel) closeAsChild(f *os.File) error {
+	childs, err := unix.Dup(int(f.Fd()))
+	check(m.T, err)
+	return unix.Close(childs)
+}
+
+func (m *contentsModel) close(d *modelDescriptor) {
+	name := d.String()
+	m.hear(d, m.did(d.file, d.Close(), "close", name))
+	m.descriptors = slices.DeleteFunc(m.descriptors, func(other *modelDescriptor) bool { return other == d })
+}
+
+// hear records that a descriptor's program has been told whether its writes are saved.
+func (m *contentsModel) hear(d *modelDescriptor, saved bool) {
+	for _, token := range d.pending {
+		if _, stands := d.file.appends[token]; stands {
+			d.file.appends[token] = saved
+		}
+	}
+	d.pending = nil
+}
+
+func writeMapped(f *os.File, text string, offset int) error {
+	pages, err := unix.Mmap(int(f.Fd()), 0, offset+len(text), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	if unix.Madvise(pages, unix.MADV_POPULATE_READ) == unix.EFAULT { // A store would get SIGBUS.
+		return errors.Join(unix.EIO, unix.Munmap(pages))
+	}
+	copy(pages[offset:], text)
+	return unix.Munmap(pages)
+}
+
+func (m *contentsModel) writeSlot(d *modelDescriptor, slot int, token string, mapped bool) bool {
+	if mapped {
+		return m.did(d.file, writeMapped(d.File, token, slot*tokenSize), "store", d, slot, token)
+	}
+	_, err := d.WriteAt([]byte(token), int64(slot*tokenSize))
+	return m.did(d.file, err, "pwrite", d, slot, token)
+}
+
+func (m *contentsModel) writeUnderLock(d *modelDescriptor) {
+	if !m.did(d.file, flock(d.File, unix.LOCK_EX), "lock", d) {
+		return
+	}
+	slot, token := m.random.IntN(freeSlots), m.token()
+	m.slots[slot] = append(m.slots[slot], token)
+	written := m.writeSlot(d, freeSlots+slot, token, m.oneIn(3))
+	unlocked := m.did(d.file, flock(d.File, unix.LOCK_UN), "unlock", d)
+	if written && unlocked {
+		m.slots[slot] = []string{token}
+	}
+}
+
+// rewrite begins a rewrite of the log, and leaves it open.
+func (m *contentsModel) rewrite() {
+	d := m.openWith(&m.log, os.O_WRONLY|os.O_TRUNC)
+	token := m.token()
+	m.log.lengthen()
+	if d == nil || !m.writeSlot(d, 0, token, false) {
+		return
+	}
+	if m.oneIn(3) {
+		time.Sleep(300 * time.Millisecond) // for the timer of any append
+	}
+	if strings.Contains(m.saved(m.log.name), token) {
+		m.failf("a rewrite shows before its close")
+	}
+}
+
+func (m *contentsModel) replaceReport() {
+	at, token := m.anywhere("report"), m.token()
+	temporary, err := os.OpenFile(at+token, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o644)
+	if !m.did(nil, err, "create", at+token) {
+		return
+	}
+	defer temporary.Close()
+	d := &modelDescriptor{File: temporary}
+	if !m.did(nil, d.Truncate(tokenSize), "ftruncate", d) || !m.writeSlot(d, 0, token, m.oneIn(2)) {
+		return
+	}
+	for range m.random.IntN(4) {
+		if m.hasRefusals && m.oneIn(2) {
+			m.toggleRefusal()
+		} else {
+			m.did(nil, m.closeAsChild(temporary), "a child's close", d)
+		}
+	}
+	if m.did(nil, os.Rename(at+token, at), "rename", d) {
+		m.report = token
+	}
+}
+
+// read opens a file anew. The log may show a rewrite that is open there, but the table has all that is confirmed.
+func (m *contentsModel) read(file *modelFile) {
+	at := m.anywhere(file.name)
+	text, err := os.ReadFile(at)
+	if m.did(file, err, "read", at) && file == &m.table {
+		m.checkTable(string(text))
+	}
+}
+
+func (m *contentsModel) saved(name string) string {
+	text, _, err := m.observer.ReadFile(m.Context(), m.dir+name)
+	check(m.T, err)
+	return string(text)
+}
+
+func (m *contentsModel) checkSaved() {
+	m.checkTable(m.saved(m.table.name))
+	m.checkAppends(&m.log, m.saved(m.log.name))
+	if text := m.saved("report"); text != m.report {
+		m.failf("the report holds %q, and not %q", text, m.report)
+	}
+}
+
+func (m *contentsModel) checkTable(text string) {
+	m.checkAppends(&m.table, text)
+	for slot, allowed := range m.slots {
+		rest := text[min((freeSlots+slot)*tokenSize, len(text)):]
+		if !slices.ContainsFunc(allowed, func(token string) bool { return strings.HasPrefix(rest, token) }) {
+			m.failf("a locked slot has none of %q in %q", allowed, text)
+		}
+	}
+}
+
+func (m *contentsModel) checkAppends(file *modelFile, text string) {
+	for _, token := range slices.Sorted(maps.Keys(file.appends)) {
+		if count := strings.Count(text, token); count > 1 || count == 0 && file.appends[token] {
+			m.failf("the %s has the append %s %d times: %q", file.name, token, count, strings.ReplaceAll(text, "\x00", "."))
+		}
+	}
+}
