@@ -143,7 +143,7 @@ func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
 	case d == nil || n.gone:
 		return true
 	case d.lostItsLock():
-		return d.doomed // The change then fails: see continuesDropped.
+		return d.doomed // Nothing saves that, and a write fails: see continuesDropped.
 	case kind.appends:
 		return n.lastCall != callAwaitsSave && (!d.positioned || d.isRewrite() && !d.isBare())
 	case kind.positioned:
@@ -307,13 +307,17 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 			return d.keepAppends(ctx, newer)
 		}
 	}
-	// Only programs that lock ranges expect their bytes to be mixed with those of others.
-	if len(d.written) > 0 && !f.isLockedInPart(n, 0) {
-		return f.rebaseRewrite(ctx, n, newer)
-	}
 	uncut := *d
 	uncut.truncated = false
 	uncut.atLeast = d.size
+	onlyLengthens := d.cut.size >= d.cut.of.Size && d.cut.of.Size > 0
+	if onlyLengthens && !d.cut.fencedSince && !d.overwritesAppends(&info) {
+		return uncut.layOver(ctx, newer, 0)
+	}
+	// Only programs that lock ranges expect a truncation's bytes to be mixed with those of others.
+	if !d.isBare() && !f.isLockedInPart(n, 0) {
+		return f.rebaseRewrite(ctx, n, newer)
+	}
 	f.mu.Lock()
 	if counted := saveCountsOf(&info) != saveCountsOf(&d.cut.of); !d.locked || !counted {
 		n.yielded = &yieldedCut{cut: d.cut, handles: d.handles, counted: counted}

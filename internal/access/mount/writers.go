@@ -166,7 +166,9 @@ func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error 
 		if err := n.lock.lock(ctx); err != nil {
 			return err
 		}
-		f.restartIfDoomed(n, authorOf(ctx))
+		if kind != ofAttributes {
+			f.restartIfDoomed(n, authorOf(ctx))
+		}
 		if f.mayJoin(n, kind) {
 			return nil
 		}
