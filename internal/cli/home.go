@@ -80,7 +80,7 @@ type job func(context.Context, *client.Client) error
 // progress, and so does any use of a.stdin or a.stdout.
 func (a *app) withClient(cmd *cobra.Command, do job) error {
 	ctx := cmd.Context()
-	do = a.confirming(a.warningOfNoRootKeys(do))
+	do = a.confirming(a.finishingKeyChange(a.warningOfNoRootKeys(do)))
 	if a.hosted != nil {
 		return a.watch(client.SettleFirst(ctx), a.hosted, a.afterDeferred(do))
 	}
@@ -136,7 +136,7 @@ type hostMount interface {
 
 // afterDeferred makes a job come after what this home's mounts have deferred, and under the locks of one that is running.
 func (a *app) afterDeferred(do job) job {
-	if a.offline {
+	if a.offline || a.recovering {
 		return do
 	}
 	return func(ctx context.Context, c *client.Client) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/census"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/gc"
@@ -86,7 +87,11 @@ func (n *Node) openReplica() (*replica, error) {
 		Digest: r.digest, Keep: n.config.keep, Refusal: n.refusal(), Failed: n.fail, Partial: r.current.Load().ledger.Partial(),
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
-		LastVoters: n.membership.lastVoters(), SaveVoters: n.membership.saveVoters,
+		LastVoters: n.membership.lastVoters(), CommittedVoters: n.membership.committedVoters(n.cluster.ID), MayHaveRun: n.membership.mayHaveRun(),
+		MustHear: n.membership.mustHear(), AwaitsIntroductions: true,
+		SaveVoters: func(last []format.NodeID, committed raftlog.CommittedVoters) error {
+			return n.membership.saveVotersOf(n.cluster.ID, last, committed)
+		},
 		Unpack: n.keepBlocks, SyncParcels: n.blocks.Sync,
 	})
 	r.log.Store(log)
@@ -109,7 +114,7 @@ func (r *replica) openLedger() error {
 		o.TreeMemory = n.config.TreeCache
 		return ledger.Open(o, &n.genesis)
 	}
-	l, err := open()
+	l, err := n.openDespiteReadErrors(open)
 	if errors.Is(err, ledger.ErrDamaged) {
 		if err = r.setAsideUnopened(err); err == nil {
 			l, err = open()
@@ -200,7 +205,7 @@ func (r *replica) Status() frontend.LogStatus {
 	s := log.Status()
 	status := frontend.LogStatus{Ready: s.Ready, Leader: s.HasLeader && s.Leader == r.node.self, Voter: s.Voter}
 	isStuck := r.stalled.Load() != nil || r.current.Load().ledger.Halted()
-	if isStuck || r.awaitingCheckpoint.Load() && r.node.blocks.Stats().Full {
+	if isStuck || r.node.hasWorkingRival() || r.awaitingCheckpoint.Load() && r.node.blocks.Stats().Full {
 		status.Ready = false // so that its clients go elsewhere
 	}
 	if s.HasLeader {
@@ -324,14 +329,15 @@ func (r *replica) hurryCheckpoint() {
 	}
 }
 
-// watchLeader tells the front of a new leader at once.
+// watchLeader tells the front of a new leader at once, and all parts of the addresses that the log has heard of.
 func (r *replica) watchLeader() {
 	for {
 		select {
 		case <-r.open.Done():
 			return
 		case <-r.log.Load().Changed():
-			if r.log.Load().Status().Ready && r.node.membership.unconfirmed() {
+			isReady, heard := r.log.Load().Status().Ready, r.log.Load().Heard()
+			if r.node.membership.hear(heard) || isReady && r.node.membership.unconfirmed() {
 				r.membersChanged()
 			}
 			r.current.Load().frontend.Tick()
