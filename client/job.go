@@ -29,6 +29,10 @@ func (c *Client) Confirm(ctx context.Context) error { return c.device.Confirm(ct
 // ConfirmHome is [Client.Confirm] for what earlier runs of the home were given too. It is for a job that keeps results from one run to the next.
 func (c *Client) ConfirmHome(ctx context.Context) error { return c.device.ConfirmHome(ctx) }
 
+// InDoubt reports whether results that the caller has kept must not be given out again without a new read: there
+// is an alarm, a colleague's note awaits its proof, or a job's countersignatures are overdue. It asks no server.
+func (c *Client) InDoubt() bool { return c.device.InDoubt() }
+
 // IsJob reports whether a home is one that [NewJob] has made.
 func IsJob(dir string) bool {
 	settings, err := home.Dir(dir).Settings()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -18,6 +19,8 @@ const (
 	watchInterval = 100 * time.Millisecond
 	// watchEpochs bounds the epochs whose changes a Watcher holds in memory.
 	watchEpochs = 1024
+	// maxWatchedWay keeps a path and the directories above it within one read.
+	maxWatchedWay = 64
 )
 
 // A Watcher reports the changes at and below a path. It makes one read for each
@@ -26,8 +29,9 @@ const (
 type Watcher struct {
 	client   *Client
 	path     string
-	seen     answer // the latest read of the path
-	reported uint64 // the epoch up to which changes have been returned
+	seen     answer         // the latest read of the path
+	way      []format.Entry // of the directories above it in that read, or nil if they are not known
+	reported uint64         // the epoch up to which changes have been returned
 	// oldestPolicy is the number of a policy that was in force at that epoch, or before it.
 	oldestPolicy uint64
 	// linkedWrites are the changes that gave linked files at or below the path their versions.
@@ -42,7 +46,38 @@ func (c *Client) Watch(ctx context.Context, path string) (*Watcher, error) {
 	if err != nil {
 		return nil, fail("watch", path, err)
 	}
-	return &Watcher{client: c, path: path, seen: now, reported: now.epoch, hadLinks: now.holdsLinks()}, nil
+	w := &Watcher{client: c, path: path, seen: now}
+	if len(now.tags) > 1 {
+		if w.seen, w.way, err = w.look(ctx); err != nil {
+			return nil, fail("watch", path, err)
+		}
+	}
+	w.reported, w.hadLinks = w.seen.epoch, w.seen.holdsLinks()
+	return w, nil
+}
+
+// look reads the path again and, unless its tags may have changed or it is very deep, the directories above it.
+func (w *Watcher) look(ctx context.Context) (now answer, way []format.Entry, err error) {
+	if tags := w.seen.tags; len(tags) > 1 && len(tags) <= maxWatchedWay {
+		var request device.ReadRequest
+		for depth := len(tags); depth > 0; depth-- {
+			request.Queries = append(request.Queries, format.Query{Kind: format.Stat, Path: tags[:depth]})
+		}
+		reading, err := w.client.device.Read(ctx, request)
+		if err != nil {
+			return now, nil, err
+		}
+		if reading.Policy.KeyVersion == w.seen.policy.KeyVersion {
+			now = w.seen
+			now.Answer, now.policy, now.epoch = &reading.Found[0], reading.Policy, reading.Size
+			for _, above := range reading.Found[1:] {
+				way = append(way, above.Entry)
+			}
+			return now, way, nil
+		}
+	}
+	now, err = w.client.fresh().query(ctx, w.path, format.Query{Kind: format.Stat}, device.ReadRequest{})
+	return now, nil, err
 }
 
 // holdsLinks reports whether a file with several names is at or below the path that was asked about.
@@ -79,15 +114,17 @@ func (w *Watcher) awaitChange(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		now, err := w.client.fresh().query(ctx, w.path, format.Query{Kind: format.Stat}, device.ReadRequest{})
+		now, way, err := w.look(ctx)
 		if err != nil {
 			return err
 		}
-		if untouched(&w.seen, &now) {
+		// A directory above may have been moved aside and back, which shows only in its own times.
+		isSameWay := len(way) == len(now.tags)-1 && slices.EqualFunc(w.way, way, isSameEntry)
+		if isSameWay && untouched(&w.seen, &now) {
 			w.reported = now.epoch
 		}
 		w.oldestPolicy = w.seen.policy.Number
-		w.seen = now
+		w.seen, w.way = now, way
 	}
 	return nil
 }
@@ -99,9 +136,10 @@ func untouched(before, after *answer) bool {
 	if before.Status != format.OK || after.Status != format.OK || len(after.tags) == 0 {
 		return false
 	}
-	sameEntry := before.Entry.Version == after.Entry.Version && before.Entry.Ctime == after.Entry.Ctime
-	return sameEntry && before.Tree == after.Tree
+	return isSameEntry(before.Entry, after.Entry) && before.Tree == after.Tree
 }
+
+func isSameEntry(a, b format.Entry) bool { return a.Version == b.Version && a.Ctime == b.Ctime }
 
 func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange, error) {
 	var records []*proof.Record
@@ -115,13 +153,13 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange
 	if uint64(len(records)) < epoch-w.reported {
 		return nil, ErrExpired
 	}
-	if err := w.findLinkedWrites(ctx, epoch, records); err != nil {
-		return nil, err
-	}
 	var changes []RecentChange
 	names := pathDecrypter{client: w.client, policy: w.seen.policy, names: map[format.Tag]string{}}
 	eras, err := w.eras(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := w.findLinkedWrites(ctx, epoch, records, eras, &names); err != nil {
 		return nil, err
 	}
 	for _, record := range slices.Backward(records) {
@@ -169,7 +207,7 @@ func (w *Watcher) eras(ctx context.Context) ([]watchedEra, error) {
 // findLinkedWrites sets linkedWrites for the epochs that are about to be reported. The
 // path of a change does not tell which other names it has reached, and the file may
 // have lost that name since.
-func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []*proof.Record) error {
+func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []*proof.Record, eras []watchedEra, names *pathDecrypter) error {
 	w.linkedWrites = nil
 	if !w.hadLinks && !w.seen.holdsLinks() && !slices.ContainsFunc(records, makesLink) {
 		return nil
@@ -177,8 +215,14 @@ func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []
 	w.linkedWrites = map[format.Stamp]bool{}
 	before := &View{client: w.client, epoch: w.reported}
 	after := &View{client: w.client, epoch: epoch}
-	err := before.Diff(ctx, after, w.path, func(d Difference) error {
-		if d.why == ErrUnprotected {
+	for _, record := range records {
+		if err := w.addPassingLinks(ctx, record, eras, names, after); err != nil {
+			return err
+		}
+	}
+	err := before.DiffEntries(ctx, after, w.path, func(d Difference) error {
+		isNewDir := d.After != nil && d.After.IsDir() && (d.Before == nil || !d.Before.IsDir())
+		if isNewDir || d.why == ErrUnprotected { // the diff does not look inside
 			return w.addLinkedFiles(ctx, after, d.Path)
 		}
 		if d.After != nil && !d.After.IsDir() {
@@ -195,15 +239,55 @@ func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []
 	return err
 }
 
-// addLinkedFiles puts into linkedWrites the version of every linked file at or below a path, changed or not.
+// addPassingLinks sees to the links that no comparison of two states shows: those whose
+// names below the path an epoch took away, and those that it made, whose other names may have gone since.
+func (w *Watcher) addPassingLinks(ctx context.Context, record *proof.Record, eras []watchedEra, names *pathDecrypter, last *View) error {
+	epoch := record.Header.Number + 1
+	previous := &View{client: w.client, epoch: epoch - 1}
+	add := func(h *format.Change, tags format.Path, view *View) error {
+		switch {
+		case slices.ContainsFunc(eras, func(era watchedEra) bool { return era.tags.Within(tags) }):
+			return w.addLinkedFiles(ctx, view, w.path)
+		case !slices.ContainsFunc(eras, func(era watchedEra) bool { return tags.Within(era.tags) }):
+			return nil
+		}
+		name, err := names.decrypt(ctx, h, tags, epoch)
+		if err != nil {
+			return err
+		}
+		return w.addLinkedFiles(ctx, view, name)
+	}
+	for _, n := range record.Counted {
+		for i := 0; n.Result.Status == format.OK && i < len(n.Structure.Update.Changes); i++ {
+			var err error
+			switch h := &n.Structure.Update.Changes[i]; {
+			case h.Action == format.HardLink:
+				err = cmp.Or(add(h, h.Path, last), add(h, h.To, last))
+			case h.Action.Moves():
+				err = cmp.Or(add(h, h.Path, previous), add(h, h.To, previous))
+			case takesAway(h.Action):
+				err = add(h, h.Path, previous)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addLinkedFiles puts into linkedWrites the version of the file at a path, or of every linked one below it, changed or not.
 // It passes over what this device may not read, and over a directory that has become protected only since.
 func (w *Watcher) addLinkedFiles(ctx context.Context, view *View, name string) error {
 	found, err := view.query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{})
-	if err != nil || found.Status != format.OK || !found.holdsLinks() {
+	if err != nil || found.Status != format.OK {
 		return unlessBarred(err)
 	}
 	if found.Entry.Kind != format.Dir {
 		w.linkedWrites[found.Entry.Version] = true
+		return nil
+	}
+	if !found.holdsLinks() {
 		return nil
 	}
 	_, entries, err := view.ReadDir(ctx, name)
@@ -245,10 +329,7 @@ func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, names *pathD
 		matters := slices.ContainsFunc(eras, func(era watchedEra) bool { return epoch <= era.until && reaches(h, era.tags) })
 		var err error
 		if matters && h.Action == format.EnsureDir {
-			matters = wasVacated(h.Path, earlier, update.Changes[:i])
-			if !matters {
-				matters, err = w.madeDir(ctx, h.Path, stamp, epoch)
-			}
+			matters, err = w.madeDir(ctx, h.Path, changesBefore(earlier, update.Changes[:i]), epoch)
 		}
 		if err != nil {
 			return nil, err
@@ -283,25 +364,14 @@ func reaches(h *format.Change, watched format.Path) bool {
 	return actionNames[h.Action] != "" && h.Path.Within(watched)
 }
 
-// wasVacated reports whether an epoch's updates, and then some changes, have left nothing at a path.
-func wasVacated(at format.Path, updates []format.Counted, changes []format.Change) (vacated bool) {
-	follow := func(changes []format.Change) {
-		for i := range changes {
-			switch h := &changes[i]; {
-			case h.Action.Creates() && slices.Equal(at, h.Path), h.Action.HasTo() && at.Within(h.To):
-				vacated = false
-			case takesAway(h.Action) && at.Within(h.Path):
-				vacated = true
-			}
-		}
-	}
+// changesBefore returns those of an epoch's updates that applied, and then some more.
+func changesBefore(updates []format.Counted, more []format.Change) (lists [][]format.Change) {
 	for i := range updates {
 		if updates[i].Result.Status == format.OK {
-			follow(updates[i].Structure.Update.Changes)
+			lists = append(lists, updates[i].Structure.Update.Changes)
 		}
 	}
-	follow(changes)
-	return vacated
+	return append(lists, more)
 }
 
 func takesAway(a format.Action) bool {
@@ -309,21 +379,25 @@ func takesAway(a format.Action) bool {
 }
 
 // madeDir reports whether an EnsureDir made its directory. Mostly it finds one there, and changes nothing.
-func (w *Watcher) madeDir(ctx context.Context, path format.Path, stamp format.Stamp, epoch uint64) (bool, error) {
-	stat := []format.Query{{Kind: format.Stat, Path: path}}
-	before, err := w.client.device.Read(ctx, device.ReadRequest{At: epoch - 1, Queries: stat})
+// It follows the path back through the earlier changes of the epoch, until one of them or the state before it tells.
+func (w *Watcher) madeDir(ctx context.Context, at format.Path, earlier [][]format.Change, epoch uint64) (bool, error) {
+	for _, changes := range slices.Backward(earlier) {
+		for _, h := range slices.Backward(changes) {
+			switch {
+			case h.Action.Moves() && at.Within(h.To):
+				at = slices.Concat(h.Path, at[len(h.To):])
+			case takesAway(h.Action) && at.Within(h.Path):
+				return true, nil
+			case h.Action.Creates() && slices.Equal(at, h.Path):
+				return false, nil
+			}
+		}
+	}
+	before, err := w.client.device.Read(ctx, device.ReadRequest{At: epoch - 1, Queries: []format.Query{{Kind: format.Stat, Path: at}}})
 	if isUnknowable(err) {
 		return true, nil
 	}
-	if err != nil {
-		return false, err
-	}
-	if found := &before.Found[0]; found.Status != format.OK || found.Entry.Kind != format.Dir {
-		return true, nil
-	}
-	// The directory that was there may have been removed earlier in the epoch.
-	after, err := w.client.device.Read(ctx, device.ReadRequest{At: epoch, Queries: stat})
-	return err == nil && after.Found[0].Entry.ID == stamp, err
+	return err == nil && before.Found[0].Status != format.OK, err
 }
 
 // HasPrefix reports whether f begins with all the bytes of old, as it does if it

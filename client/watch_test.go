@@ -187,3 +187,40 @@ func TestWatchReportsAWriteThroughAnOutsideLinkWhileADirectoryBecomesProtected(t
 		t.Errorf("got %v", changes)
 	}
 }
+
+func TestAWatcherReportsOnceWhatNoComparisonShows(t *testing.T) {
+	type updates = [][]client.Change
+	write, ensure := client.Write("/outside", nil, none), client.EnsureDir("/w/d/in/sub", none)
+	for name, test := range map[string]struct {
+		updates updates
+		line    string
+		times   int
+	}{
+		"a link that is removed":       {updates{{client.Link("/outside", "/w/d/l")}, {write}, {client.Unlink("/w/d/l")}}, "write /outside", 1},
+		"a link that is moved out":     {updates{{client.Link("/outside", "/w/d/l")}, {write}, {client.Rename("/w/d/l", "/l")}}, "write /outside", 1},
+		"a link that is left alone":    {updates{{client.Mkdir("/w/d/n", none)}, {client.Link("/outside", "/w/d/n/l")}, {write}, {client.Unlink("/outside")}}, "write /outside", 1},
+		"a directory that is moved in": {updates{{client.Rename("/tree", "/w/d/in"), ensure}}, "mkdir /w/d/in/sub", 0},
+		"a parent that is moved back":  {updates{{client.Rename("/w", "/x")}, {client.Rename("/x", "/w")}}, "rename /w", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, alice, bob := start(t, 1)
+			alice.apply(client.Mkdir("/w", none), client.Mkdir("/w/d", none), client.Mkdir("/tree", none), client.Mkdir("/tree/sub", none), alice.file("/outside", "first"))
+			watcher, err := bob.Watch(bob.ctx, "/w/d")
+			bob.ok(err)
+			for _, update := range test.updates {
+				alice.apply(update...)
+			}
+			changes, err := watcher.Next(bob.ctx)
+			bob.ok(err)
+			times := 0
+			for _, change := range changes {
+				if change.Action+" "+change.Path == test.line {
+					times++
+				}
+			}
+			if times != test.times {
+				t.Errorf("%q is reported %d times in %v", test.line, times, changes)
+			}
+		})
+	}
+}

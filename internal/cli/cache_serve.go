@@ -26,7 +26,7 @@ func newCacheServe(a *app) *cobra.Command {
 		Short: "Serve a build cache over HTTP, for Bazel, ccache and sccache",
 		Long: `Serve the build cache in PATH until signalled, and print its address. It answers the
 programs of this account on this machine, and no web page. Others need its secret.` + cacheHelp,
-		Example: "  forkguard cache serve /cache/bazel --listen 127.0.0.1:9090\n  bazel build --remote_cache=http://127.0.0.1:9090 //...",
+		Example: "  read -r url < <(forkguard cache serve /cache/bazel) && bazel build --remote_cache=$url //...",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			dir := remote(args[0])
@@ -48,7 +48,7 @@ programs of this account on this machine, and no web page. Others need its secre
 			}))
 		},
 	}
-	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `HOST:PORT` to serve on")
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `HOST:PORT` to serve on; another account can take a fixed port first")
 	cmd.Flags().StringVar(&secretFile, "secret-file", "", "admit other accounts and machines that send the secret in this `file`")
 	// --stale saves each hit its lookup, which can halve a warm build's time. It is off because an entry that was
 	// removed as bad is then still served for a while. Turn it on far from the servers, for a cache that is written all

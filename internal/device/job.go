@@ -90,6 +90,15 @@ func (d *Device) ConfirmHome(ctx context.Context) error {
 	return d.job.awaitAll(ctx)
 }
 
+// InDoubt reports whether what the device has been shown may be of a fork: it has an alarm,
+// or a colleague's note that awaits its proof, or it is a job whose countersignatures are overdue.
+func (d *Device) InDoubt() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, hasAlarm := errors.AsType[*Alarm](d.fatal)
+	return hasAlarm || len(d.verifier.PendingNotes) > 0 || d.job.isOverdue()
+}
+
 // A tokenError is the servers' refusal to admit a job.
 type tokenError struct{ reason error }
 

@@ -71,13 +71,25 @@ func (b *breaker) do(ctx context.Context, request func(context.Context, *progres
 	if err := b.tripped(); err != nil {
 		return err
 	}
+	return b.run(ctx, b.Patience, request)
+}
+
+// insist is do for a request that a build cannot go on without. It waits for longer, even if the servers are known to be silent.
+func (b *breaker) insist(ctx context.Context, request func(context.Context, *progress) error) error {
+	if err := b.tripped(); err != nil && !errors.Is(err, client.ErrNoAnswer) {
+		return err
+	}
+	return b.run(ctx, max(b.Patience, promisePatience), request)
+}
+
+func (b *breaker) run(ctx context.Context, patience time.Duration, request func(context.Context, *progress) error) error {
 	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
 	untilSilence, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
 	p := &progress{breaker: b, untilSilence: untilSilence}
 	p.waiting.set()
-	go p.watch(untilSilence, func() {
+	go p.watch(untilSilence, patience, func() {
 		cancel()
 		giveUp()
 	})
@@ -182,8 +194,7 @@ func (p *progress) pause() (resume func()) {
 	}
 }
 
-func (p *progress) watch(ctx context.Context, cancel func()) {
-	patience := p.breaker.Patience
+func (p *progress) watch(ctx context.Context, patience time.Duration, cancel func()) {
 	sentBefore, receivedBefore, _ := p.breaker.client.Traffic()
 	for {
 		select {

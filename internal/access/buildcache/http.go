@@ -127,7 +127,7 @@ func statusOf(r *http.Request, err error) int {
 		return http.StatusBadGateway
 	case errors.Is(err, ErrBadKey), errors.Is(err, ErrBrokenUpload), errors.Is(err, ErrWrongHash):
 		return http.StatusBadRequest
-	case errors.Is(err, client.ErrNotExist), silent && !writes:
+	case errors.Is(err, client.ErrNotExist), silent && !writes && !errors.Is(err, errPromiseDelayed):
 		return http.StatusNotFound
 	case writes && isBuildTool(r) && (silent || errors.Is(err, errReadOnly)):
 		return http.StatusAccepted

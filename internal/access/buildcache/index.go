@@ -61,7 +61,7 @@ func (l *listing) isCurrent() bool {
 }
 
 func (x *index) open(ctx context.Context, name string) (*client.File, error) {
-	if info := x.listed(name); info != nil {
+	if info := x.listed(name); info != nil && !x.client.InDoubt() {
 		return x.client.OpenInfo(*info), nil
 	}
 	began := time.Now()

@@ -37,7 +37,7 @@ func (c cache) readAllFromAfar(stale time.Duration) *buildcache.Store {
 
 func TestAListingGivesHitsButNoMisses(t *testing.T) {
 	c := newCache(t, 1, 1<<30)
-	c.ok(c.Client("alice").SetRule(t.Context(), client.Rule{Path: "/cache", Writers: []string{"bob", "carol"}, Scratch: true}))
+	c.ok(c.Client("alice").SetRule(t.Context(), client.Rule{Path: "/cache", Readers: []string{client.Everyone}, Writers: []string{"bob", "carol"}, Scratch: true}))
 	store := c.readAllFromAfar(buildcache.MaxStale)
 	fixture.Must(c.Client("bob").WriteFile(t.Context(), "/cache/cache-entries/later", nil))
 	c.ok(store.Get(t.Context(), "later", discard))

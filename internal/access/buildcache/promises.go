@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"path"
 	"sync"
 	"time"
@@ -21,6 +24,8 @@ import (
 const (
 	// promiseLasts is the least time for which servers keep what is removed from a scratch directory.
 	promiseLasts = 90 * time.Minute
+	// promisePatience is how long a promised blob waits for silent servers. Bazel gives a request 60 s, and repeats it after a 503.
+	promisePatience = 45 * time.Second
 	// maxPromises are kept at the least. Twice as many take about 250 MB.
 	maxPromises = 200_000
 	// maxMessage is the size up to which a result or a tree is looked into.
@@ -28,6 +33,32 @@ const (
 	// maxLookups is how many outputs of one action are looked up at once.
 	maxLookups = 64
 )
+
+// errPromiseDelayed is no miss, which would fail the build.
+var errPromiseDelayed = errors.New("an earlier hit has promised this blob, so ask again")
+
+// getPromised is Get for the version of a blob that was promised. It reports whether that has
+// been freed before any byte was written, as it can be under a short retention. The promise is then forgotten.
+func (s *Store) getPromised(ctx context.Context, name string, info client.Info, found func(Entry) io.Writer) (isFreed bool, err error) {
+	var body countingWriter
+	err = s.breaker.insist(ctx, func(ctx context.Context, p *progress) error {
+		err := s.deliver(ctx, name, s.client.OpenInfo(info), p, func(e Entry) io.Writer {
+			if body.Writer = found(e); body.Writer == nil {
+				return nil
+			}
+			return &body
+		})
+		if errors.Is(err, client.ErrExpired) {
+			s.promised.forget(name)
+			isFreed = body.count == 0
+		}
+		return missIfExpired(err)
+	})
+	if errors.Is(err, client.ErrNoAnswer) {
+		err = fmt.Errorf("%w: %w", err, errPromiseDelayed)
+	}
+	return isFreed, err
+}
 
 // promiseOutputs fails with [client.ErrNotExist] if key is an action's, and any of its outputs is gone.
 func (s *Store) promiseOutputs(ctx context.Context, key string, entry *client.File, p *progress) error {
@@ -74,6 +105,11 @@ func (s *Store) promise(ctx context.Context, prefix, hash string) (*client.File,
 	if err != nil {
 		return nil, client.ErrNotExist
 	}
+	return s.promisePresent(ctx, name)
+}
+
+// promisePresent promises the version that a blob's path has now.
+func (s *Store) promisePresent(ctx context.Context, name string) (*client.File, error) {
 	seen := time.Now().Add(-s.index.stale)
 	blob, err := s.index.open(ctx, name)
 	if err != nil {

@@ -23,10 +23,10 @@ func excessOverQuotas(ctx context.Context, c *client.Client, dir string, entries
 		own.Bytes += e.size - entryOverhead
 	}
 	over := func(own, used, limit int64) int64 {
-		if limit == 0 {
+		room := limit - (used - own)
+		if limit == 0 || room <= 0 { // other files alone fill the quota, so no eviction makes room
 			return 0
 		}
-		room := max(limit-(used-own), 0)
 		return own - (room - max(room/freeFraction, 1))
 	}
 	quotas, err := c.QuotasAt(ctx, dir)

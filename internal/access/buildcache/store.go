@@ -105,8 +105,13 @@ func (s *Store) Get(ctx context.Context, key string, found func(Entry) io.Writer
 	if err != nil {
 		return err
 	}
+	if info, isPromised := s.promised.get(name); isPromised {
+		if isFreed, err := s.getPromised(ctx, name, info, found); !isFreed {
+			return err
+		}
+	}
 	return s.breaker.do(ctx, func(ctx context.Context, p *progress) error {
-		file, err := s.open(ctx, name)
+		file, err := s.index.open(ctx, name)
 		if err != nil {
 			return err
 		}
@@ -114,21 +119,18 @@ func (s *Store) Get(ctx context.Context, key string, found func(Entry) io.Writer
 		if err := s.promiseOutputs(ctx, key, file, p); err != nil {
 			return missIfExpired(err)
 		}
-		info := file.Info()
-		s.noteUse(name, info.AccessTime)
-		w := found(Entry{info.Size, info.ModTime})
-		if w == nil {
-			return nil
-		}
-		return missIfExpired(s.copy(ctx, progressWriter{w, p}, file))
+		return missIfExpired(s.deliver(ctx, name, file, p, found))
 	})
 }
 
-func (s *Store) open(ctx context.Context, name string) (*client.File, error) {
-	if info, found := s.promised.get(name); found {
-		return s.client.OpenInfo(info), nil
+func (s *Store) deliver(ctx context.Context, name string, file *client.File, p *progress, found func(Entry) io.Writer) error {
+	info := file.Info()
+	s.noteUse(name, info.AccessTime)
+	w := found(Entry{info.Size, info.ModTime})
+	if w == nil {
+		return nil
 	}
-	return s.index.open(ctx, name)
+	return s.copy(ctx, progressWriter{w, p}, file)
 }
 
 // missIfExpired is for an entry that was evicted long after it was looked up.
@@ -188,10 +190,14 @@ func (s *Store) put(ctx context.Context, key string, r io.Reader, minSize int64)
 		if errors.Is(err, client.ErrOverQuota) && s.makeRoom(ctx, began, p) {
 			err = s.save(p.untilSilence, name, content)
 		}
-		if err == nil {
-			s.noteGrowth(content.Size(), current.maxSize)
+		if err != nil {
+			return err
 		}
-		return err
+		s.noteGrowth(content.Size(), current.maxSize)
+		if _, isPromised := s.promised.get(name); isPromised {
+			s.promisePresent(ctx, name) // if that fails, the old promise stands
+		}
+		return nil
 	})
 }
 

@@ -27,9 +27,10 @@ type Usage struct {
 }
 
 type listedEntry struct {
-	name string
-	size int64
-	used time.Time
+	name    string
+	size    int64
+	used    time.Time
+	version uint64
 }
 
 // Measure lists the cache in dir, and calls progress on the way.
@@ -53,7 +54,7 @@ func list(ctx context.Context, c *client.Client, entries string, progress func()
 		if info.IsDir() {
 			continue
 		}
-		entry := listedEntry{info.Name, min(info.Size, current.maxSize) + entryOverhead, info.AccessTime}
+		entry := listedEntry{info.Name, min(info.Size, current.maxSize) + entryOverhead, info.AccessTime, info.Version}
 		all = append(all, entry)
 		usage.Entries++
 		usage.Size += entry.size
@@ -79,7 +80,7 @@ func Trim(ctx context.Context, c *client.Client, dir string, progress func()) (U
 	for len(all) > 0 && (usage.Size > usage.MaxSize-usage.MaxSize/freeFraction || max(excess.Bytes, excess.Files) > 0) {
 		excess.Bytes -= all[0].size - entryOverhead
 		excess.Files--
-		changes = append(changes, client.Unlink(entries+"/"+all[0].name))
+		changes = append(changes, client.Unlink(entries+"/"+all[0].name).IfVersion(all[0].version))
 		usage.Size -= all[0].size
 		usage.Entries--
 		usage.Evicted++
@@ -91,7 +92,7 @@ func Trim(ctx context.Context, c *client.Client, dir string, progress func()) (U
 	return usage, applyToPresent(ctx, c, changes, progress)
 }
 
-// applyToPresent makes changes in batches, and leaves out those whose entries another job has evicted.
+// applyToPresent makes changes in batches, and leaves out those whose entries another job has evicted, used or stored again.
 func applyToPresent(ctx context.Context, c *client.Client, changes []client.Change, progress func()) error {
 	size := batchSize
 	for len(changes) > 0 {
@@ -102,7 +103,7 @@ func applyToPresent(ctx context.Context, c *client.Client, changes []client.Chan
 		case err == nil:
 			changes = changes[len(batch):]
 			size = min(2*size, batchSize)
-		case errors.Is(err, client.ErrNotExist) && refusal != nil:
+		case (errors.Is(err, client.ErrNotExist) || errors.Is(err, client.ErrConflict)) && refusal != nil:
 			// The next ones are likely to be gone too, and refused updates stay in the history.
 			changes[refusal.Change] = changes[0]
 			changes = changes[1:]

@@ -60,7 +60,7 @@ func (s *snapshot) due(began time.Duration) bool {
 	if s == nil {
 		return false
 	}
-	doubted := s.isDoubted()
+	doubted := s.client.InDoubt() // only a read that goes through the device may then be answered
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.at != nil {
@@ -71,13 +71,6 @@ func (s *snapshot) due(began time.Duration) bool {
 	}
 	s.noticeUpdates()
 	return began >= max(s.until, s.busyUntil, s.distrustedUntil)
-}
-
-// isDoubted reports whether the view may be of a fork: the device has an alarm, or a colleague's
-// note that awaits its proof. Only a read that goes through the device may then be answered.
-func (s *snapshot) isDoubted() bool {
-	status := s.client.Status()
-	return status.Alarm != nil || status.Floors > 0
 }
 
 // noticeUpdates ends the view if the device has made an update. The caller holds mu.
@@ -234,6 +227,9 @@ func (s *snapshot) open(ctx context.Context, dir string) (map[string]*client.Inf
 
 // load lists a directory that has a given hash in the view. A lease mostly has that version, with all below it.
 func (s *snapshot) load(ctx context.Context, dir string, tree [32]byte) (map[string]*client.Info, error) {
+	if way := s.client.WayThrough(dir); way != nil {
+		return collectEntries(listWay(dir, way, func(at string) (client.Info, error) { return s.view.Stat(ctx, at) }))
+	}
 	if s.at == nil && s.client.IsLeased(dir) {
 		entries := map[string]*client.Info{}
 		now, err := s.client.ListWithDir(ctx, dir, func(info client.Info) bool {

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"iter"
 	"path"
 
 	"forkguard.dev/forkguard/client"
@@ -15,14 +16,27 @@ func (f *fileSystem) listVisible(ctx context.Context, dir string, each func(clie
 	if way == nil {
 		return f.source().list(ctx, dir, each)
 	}
-	for _, name := range way {
-		info, err := f.client.Stat(ctx, path.Join(dir, name))
-		if err != nil && !isMissing(err) {
+	source := f.source()
+	stat := func(at string) (client.Info, error) { return source.stat(ctx, at, false) }
+	for info, err := range listWay(dir, way, stat) {
+		if err != nil {
 			return client.Info{}, err
 		}
-		if err == nil && !each(info) {
+		if !each(info) {
 			break
 		}
 	}
-	return f.client.Stat(ctx, dir)
+	return stat(dir)
+}
+
+// listWay yields those of some names in a directory that exist.
+func listWay(dir string, way []string, stat func(string) (client.Info, error)) iter.Seq2[client.Info, error] {
+	return func(yield func(client.Info, error) bool) {
+		for _, name := range way {
+			info, err := stat(path.Join(dir, name))
+			if !isMissing(err) && !yield(info, err) {
+				return
+			}
+		}
+	}
 }

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# then. "cache serve" answers 404 for the output that it has promised, and the build fails. A160 (outputs of a hit can be
-# fetched for 90 minutes). Cause: statusOf in internal/access/buildcache/http.go calls silence a miss even for a promised blob.
-# CONTROL=1 pauses nothing.
-# Open bug: expected to fail.
+# Bazel gets an action hit, and fetches its output only when a later action needs it. The nodes pause for six seconds just then.
+# "cache serve" waits for them, and the build succeeds. CONTROL=1 pauses nothing.
 . "$(dirname "$0")/lib.bash"
 command -v bazel >/dev/null || exit 2
 "$FG" dev up $C --users admin,ci >/dev/null 2>&1 && as admin cache create /t --writers ci >/dev/null || exit 2

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# With a retention of under six hours, a blob that an action hit has promised is evicted and freed. Bazel uploads it again and
-# gets 200, and its action is a hit again for other machines. But this "cache serve" gives 404 for the blob that it has just
-# stored, until that action is asked for again or 90 minutes pass. Breaks A4 and A159. Cause: Store.open in
-# internal/access/buildcache/store.go prefers the dead promise to the live entry, and Store.save does not forget it.
-# CONTROL=1 makes no action hit first.
-# Open bug: expected to fail.
+# A promised blob is evicted, freed under a short retention, and stored again. "cache serve" then serves the new entry. CONTROL=1
+# makes no action hit first.
 . "$(dirname "$0")/lib.bash"
 web() { curl -s --noproxy '*' "$@"; }
 "$FG" dev up $C >/dev/null 2>&1 && as alice cache create /cache --writers alice,bob >/dev/null 2>&1 || exit 2

@@ -1,12 +1,6 @@
 #!/usr/bin/env bash
-# A job mounts with "--stale 10s --writeback", which the help gives as the way to mount for builds. The root lists the
-# token's directory, but every call on that, or on anything in it, fails with EACCES. Nothing is logged.
-# FLAGS="--at now" shows the same for a snapshot that was made after the token.
-# Breaks A99 and docs/tokens.md (inside its directories a job may do whatever its maker may, on a mount too).
-# Cause: internal/access/mount/snapshot.go answers a lookup from the listings of all directories above, and a token
-# does not cover those. Only listVisible in mount/token.go knows that.
-# CONTROL=1 leaves out --stale.
-# Open bug: expected to fail.
+# A job mounts with "--stale 10s --writeback", and reads in its directory. FLAGS="--at now" does so in a snapshot that was made
+# after the token. CONTROL=1 leaves out --stale.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare --mount bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2

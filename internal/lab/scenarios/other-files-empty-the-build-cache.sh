@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A quota above a build cache is lowered below what other files there hold. One upload then evicts every entry, though no
-# eviction can make room, and is itself dropped all the same. Breaks B68 and A161 (a cache evicts to fit).
-# Cause: excessOverQuotas in internal/access/buildcache/quota.go takes a room of 0 for "evict all".
-# CONTROL=1 sets a quota that leaves room.
-# Open bug: expected to fail.
+# Other files alone fill a quota above a build cache. A refused upload evicts nothing, since that would make no room. CONTROL=1
+# sets a quota that leaves room.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 && as alice cache create /team/cache --writers bob >/dev/null 2>&1 || exit 2
 head -c 200000 /dev/urandom | as alice put - /team/other || exit 2
