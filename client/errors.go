@@ -34,7 +34,7 @@ var (
 	ErrTooManyLinks = errors.New(format.TooManyNames.String())
 	// ErrOverQuota means that an update would take a directory or a user past a [Quota].
 	ErrOverQuota = errors.New(format.OverQuota.String())
-	// ErrPurged means that an administrator has had a version's contents erased.
+	// ErrPurged means that an administrator has had a version's contents erased, or for a save, is about to.
 	ErrPurged = errors.New(format.Purged.String())
 	// ErrTooLarge means that an update or a read would take more work than one may.
 	// Send its changes in several updates.
@@ -139,6 +139,7 @@ var refusals = map[format.Status]error{
 	format.Leased: errLeased, format.Locked: ErrLocked, format.Lost: ErrLockLost,
 	format.TooLarge: ErrTooLarge, format.TooDeep: because(ErrNameTooLong, "%s", format.TooDeep),
 	format.TooManyNames: ErrTooManyLinks, format.OverQuota: ErrOverQuota, format.Purged: ErrPurged,
+	format.Barred: errBarred,
 }
 
 // kinds are tried in order, so that nothing milder hides tampering.

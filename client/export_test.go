@@ -367,9 +367,8 @@ func KeysInToken(text string) int {
 
 // PurgeAround is Purge, with a call between its two steps.
 func (c *Client) PurgeAround(ctx context.Context, plan *Purge, between func()) error {
-	if err := c.checkPlan(ctx, plan); err != nil {
-		return err
-	}
-	between()
-	return c.signPurge(ctx, plan)
+	return c.purge(ctx, plan, func(ctx context.Context, plan *Purge) error {
+		defer between()
+		return c.checkPlan(ctx, plan)
+	})
 }

@@ -79,6 +79,8 @@ type Log struct {
 
 	client *Client
 	path   string
+
+	showsUnprotected bool // see device.ReadRequest
 }
 
 // A Stretch is the epochs from First to Last, both included.
@@ -171,7 +173,7 @@ func (c *Client) lastChangeOfTags(ctx context.Context, p *state.Policy, tags for
 // eachSince visits the versions of an era, which began in an epoch. It reports whether
 // earlier ones are kept and wanted.
 func (l *Log) eachSince(ctx context.Context, era *answer, began uint64, visit func(Version) bool) (more bool, err error) {
-	scan := device.Scan{Epochs: shortStretch, Progress: l.Progress}
+	scan := device.Scan{Epochs: shortStretch, Progress: l.Progress, ShowsUnprotected: l.showsUnprotected}
 	if l.Exhaustive {
 		scan.Epochs = math.MaxUint64
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ type Purge struct {
 	Kept []string `json:"kept"`
 	// Shared are versions that another file had first. They are left out, since that file's old version would
 	// go too, and any writer of the path can have put them there. Add one to Versions to erase it.
+	// An older file whose index no node has may have had any of them, and so counts too.
 	Shared []PurgedVersion `json:"shared"`
 
 	path       string
@@ -66,7 +68,7 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 		}
 		var err error
 		v.FirstAt, err = c.spellAt(ctx, policy, first.path, first.epoch)
-		if errors.Is(err, ErrUnprotected) {
+		if errors.Is(err, ErrUnprotected) || errors.Is(err, ErrExpired) {
 			v.FirstAt, err = c.spell(ctx, policy, first.path)
 		}
 		if err != nil {
@@ -84,26 +86,81 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 
 // Purge has the servers erase the versions of a plan, which cannot be undone. Reading or restoring
 // one then fails with [ErrPurged]. Names, sizes and writers stay in the history. For administrators.
-// It fails with [ErrConflict] if one has been saved again since the plan, unless that overlaps the purge's last step.
+// It fails with [ErrConflict] if one has been saved again since the plan.
+//
+// From its start, no save can name the versions. If it is cut short, that lasts until the policy next changes.
 func (c *Client) Purge(ctx context.Context, plan *Purge) error {
-	if err := c.checkPlan(ctx, plan); err != nil {
-		return fail("purge", plan.path, err)
-	}
-	return c.signPurge(ctx, plan)
+	return fail("purge", plan.path, c.purge(ctx, plan, c.checkPlan))
 }
 
-func (c *Client) signPurge(ctx context.Context, plan *Purge) error {
-	return c.editAsAdmin(ctx, "purge", plan.path, func(d *draft) error {
+var (
+	errBarred    = because(ErrPurged, "%v; if that was cut short, any change of the policy cancels it", format.Barred)
+	errBarLifted = errors.New("another amendment has lifted the purge's bar")
+)
+
+// purge has check run while the roots are barred: see state/purge.go.
+func (c *Client) purge(ctx context.Context, plan *Purge, check func(context.Context, *Purge) error) error {
+	checked := *plan
+	for {
+		// This can take long, so that little is left to read while others' amendments could lift the bar.
+		if err := c.checkPlan(ctx, &checked); err != nil {
+			return err
+		}
+		began := time.Now()
+		if err := c.purgeUnderBar(ctx, &checked, check); !errors.Is(err, errBarLifted) {
+			return err
+		}
+		select { // or two purges could go on lifting each other's bars
+		case <-time.After(rand.N(4*time.Since(began) + 1)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *Client) purgeUnderBar(ctx context.Context, plan *Purge, check func(context.Context, *Purge) error) error {
+	var roots []format.Hash
+	var bar uint64 // the number of its amendment
+	err := c.editAsAdmin(ctx, "purge", plan.path, func(d *draft) error {
 		if d.Charter == nil {
 			return errNoRootKeys
 		}
 		for _, v := range plan.Versions {
 			if !d.IsPurged(v.root) {
-				d.newlyPurged = append(d.newlyPurged, v.root)
+				d.barring = append(d.barring, v.root)
 			}
 		}
+		roots, bar = d.barring, d.Number+1
 		return nil
 	})
+	if err != nil || len(roots) == 0 {
+		return err
+	}
+	endBar := func(ctx context.Context, purged []format.Hash) error {
+		return c.editAsAdmin(ctx, "purge", plan.path, func(d *draft) error {
+			if d.Number != bar {
+				return errBarLifted
+			}
+			d.newlyPurged, d.evenIfSame = purged, true
+			return nil
+		})
+	}
+	if err = check(ctx, plan); err == nil {
+		return endBar(ctx, roots)
+	}
+	const liftTimeout = 5 * time.Second
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), liftTimeout)
+	defer cancel()
+	if failure := endBar(ctx, nil); failure != nil && !errors.Is(failure, errBarLifted) {
+		c.log.Warn("no save can name these versions until the policy next changes", "path", plan.path, "error", failure)
+	}
+	return err
+}
+
+// isForbidden is isPurged that also counts the blocks which are barred.
+func (c *Client) isForbidden(block format.Hash) bool {
+	policy := c.device.KnownPolicy()
+	return policy != nil && policy.Forbids(block)
 }
 
 // isPurged goes by the policy that the device last saw.

@@ -174,3 +174,48 @@ func TestAPurgeFindsAFileInASnapshotThatNoLogReaches(t *testing.T) {
 		alice.is(err, want)
 	}
 }
+
+func TestAPurgeFindsWhatWasWrittenOnlyThroughAnotherLink(t *testing.T) {
+	for _, how := range []string{"linked from it", "linked to it", "before the horizon"} {
+		t.Run(how, func(t *testing.T) {
+			cluster, alice, _ := start(t, 1)
+			first, second := "/leak", "/link"
+			if how == "linked to it" {
+				first, second = second, first
+			}
+			alice.apply(alice.file(first, "1"), client.Link(first, second))
+			if how == "before the horizon" {
+				alice.expireHistory(cluster)
+			}
+			alice.apply(client.Remove("/leak"), client.Rename("/link", "/moved"))
+			alice.apply(alice.file("/moved", "22"))
+			alice.apply(client.Remove("/moved"))
+			alice.planPurge("/leak", []int64{1, 2})
+		})
+	}
+}
+
+func TestAPurgeFollowsAFileOnFromASnapshot(t *testing.T) {
+	cluster, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/a", none), alice.file("/a/leak", "1"))
+	alice.keepSnapshot("old")
+	alice.apply(client.Rename("/a", "/b"))
+	alice.expireHistory(cluster)
+	alice.apply(alice.file("/b/leak", "22"))
+	alice.apply(client.RemoveAll("/b"))
+	alice.planPurge("/a/leak", []int64{1, 2})
+}
+
+func TestAPurgeReachesWhatAProtectionHides(t *testing.T) {
+	cluster, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/keys", none), alice.file("/keys/k", "1"))
+	old := alice.keepSnapshot("old")
+	alice.apply(client.Remove("/keys/k"))
+	alice.expireHistory(cluster)
+	alice.apply(alice.file("/keys/k", "22"))
+	alice.apply(client.Remove("/keys/k"))
+	alice.protectFor("/keys", "alice")
+	alice.ok(alice.Purge(alice.ctx, alice.planPurge("/keys/k", []int64{1, 2})))
+	alice.ok(alice.RemoveRule(alice.ctx, "/keys"))
+	alice.failsIn(old, "/keys/k", client.ErrPurged)
+}

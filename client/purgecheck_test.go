@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestAPurgeSparesAVersionThatReturnsAfterItsPlan(t *testing.T) {
@@ -50,15 +52,67 @@ func TestOtherSavesDoNotOutdateAPurgesPlan(t *testing.T) {
 	alice.is(err, client.ErrPurged)
 }
 
+// The version can return only if another amendment lifts the bar. Either the restore fails, or the purge does.
 func TestAPurgeSparesAVersionThatReturnsAfterItsLastCheck(t *testing.T) {
-	openbug.Expect(t)
-	cluster, alice, _ := start(t, 1)
+	cluster, alice, bob := start(t, 1)
 	alice.apply(alice.file("/leak", "secret"))
 	old := alice.keepSnapshot("old")
 	alice.apply(client.Remove("/leak"))
-	err := alice.PurgeAround(alice.ctx, alice.planPurge("/leak", []int64{6}), func() { alice.ok(old.Restore(alice.ctx, "/leak", nil)) })
-	if _, _, err := as(t, cluster, "carol").ReadFile(alice.ctx, "/leak"); errors.Is(err, client.ErrPurged) {
-		openbug.Shown(t, "a present file gives: %v", err)
+	alice.is(alice.PurgeAround(alice.ctx, alice.planPurge("/leak", []int64{6}), func() {
+		bob.is(must(bob.ViewSnapshot(bob.ctx, "old")).Restore(bob.ctx, "/leak", nil), client.ErrPurged)
+		alice.keepSnapshot("another")
+		alice.ok(old.Restore(alice.ctx, "/leak", nil))
+	}), client.ErrConflict)
+	as(t, cluster, "carol").reads("/leak", "secret")
+}
+
+// longer returns a write of a file with more bytes, which has the present version as its first block.
+func (u user) longer(path, to, text string) (client.Change, string) {
+	u.t.Helper()
+	all := text + noiseText(2, 4<<20)
+	kept, size := uint64(len(text)), uint64(len(all))
+	edit := client.Edit{Size: size, Kept: kept, Written: []client.Extent{{Start: kept, End: size}}, Bytes: strings.NewReader(all)}
+	return client.Write(to, must(must(u.OpenFile(u.ctx, path)).Rewrite(u.ctx, to, edit)), none), all
+}
+
+func TestNoSaveTakesInABlockThatIsBeingPurged(t *testing.T) {
+	const oneLeaf = 768 << 10
+	_, alice, bob := start(t, 1)
+	text := string(make([]byte, oneLeaf))
+	bob.apply(bob.file("/leak", text))
+	longer, _ := bob.longer("/leak", "/longer", text)
+	unrelated := bob.file("/unrelated", noiseText(3, 2<<20))
+	alice.apply(client.Remove("/leak"))
+	alice.ok(alice.PurgeAround(alice.ctx, alice.planPurge("/leak", []int64{oneLeaf}), func() {
+		bob.apply(unrelated)
+		bob.is(bob.try(longer), client.ErrNotSaved)
+	}))
+	bob.is(bob.try(longer), client.ErrNotSaved)
+	alice.lists("/", "unrelated")
+}
+
+func TestOfASaveAndAPurgeThatRaceOneFails(t *testing.T) {
+	const oneLeaf = 768 << 10
+	_, alice, bob := start(t, 3)
+	for round := range 8 {
+		path, to, text := fmt.Sprint("/leak", round), fmt.Sprint("/longer", round), strings.Repeat(fmt.Sprint(round), oneLeaf)
+		bob.apply(bob.file(path, text))
+		longer, all := bob.longer(path, to, text)
+		bob.apply(client.Remove(path))
+		plan := alice.planPurge(path, []int64{oneLeaf})
+		var purge error
+		var purging sync.WaitGroup
+		purging.Go(func() { purge = alice.Purge(alice.ctx, plan) })
+		for range round {
+			bob.stat("/")
+		}
+		save := bob.try(longer)
+		if purging.Wait(); save == nil {
+			alice.is(purge, client.ErrConflict)
+			alice.reads(to, all)
+			bob.apply(longer) // no bar is left
+		} else if !errors.Is(save, client.ErrNotSaved) || purge != nil {
+			t.Fatalf("the save: %v; the purge: %v", save, purge)
+		}
 	}
-	alice.is(err, client.ErrConflict)
 }

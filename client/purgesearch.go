@@ -4,21 +4,16 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
-// indexReaders is how many large files are looked into at once.
-const indexReaders = 16
-
 // A versionSearch finds the versions of the files that were ever at a path, and the present files that have one.
+// It first learns all of those files from the path, and only then looks for them under other names. The horizon can move at any time.
 type versionSearch struct {
 	client *Client
 	now    answer // about that path
@@ -31,9 +26,10 @@ type versionSearch struct {
 
 	searchedTo uint64 // the size of the history that inUse is for
 
-	leads    []lead
+	leads    []lead // that are still to be followed
 	followed map[lead]bool
-	logs     map[string][]Version // whole ones, by encoded path
+	logs     map[string][]Version     // whole ones, by encoded path
+	links    map[string][]format.Path // the names that each encoded path has been linked to
 }
 
 // A lead is another path that a file has had: up to an epoch, or at any time if that is 0.
@@ -49,24 +45,16 @@ func newVersionSearch(c *Client) *versionSearch {
 	}
 }
 
-func (s *versionSearch) run(ctx context.Context, path string) (err error) {
-	s.now, err = s.client.fresh().query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{})
+func (s *versionSearch) run(ctx context.Context, path string) error {
+	began, err := s.client.device.Horizon(ctx)
 	if err != nil {
 		return err
 	}
-	log := s.client.Log(path)
-	log.Exhaustive = true
-	var versions []Version
-	err = log.Each(ctx, func(v Version) bool {
-		versions = append(versions, v)
-		return true
-	})
-	s.takeLog(versions, func(uint64) bool { return true })
-	for i := 0; err == nil && i < len(s.leads); i++ {
-		err = s.follow(ctx, s.leads[i])
+	if err := s.searchPath(ctx, path); err != nil {
+		return err
 	}
-	if err == nil {
-		err = s.searchSnapshots(ctx, log.Horizon)
+	if len(s.files) > 0 {
+		err = s.searchOtherNames(ctx)
 	}
 	if err != nil {
 		return err
@@ -77,7 +65,117 @@ func (s *versionSearch) run(ctx context.Context, path string) (err error) {
 	if err := s.searchPresent(ctx); err != nil {
 		return err
 	}
-	return s.searchEarlier(ctx, log.Horizon)
+	return s.searchEarlier(ctx, began.Size())
+}
+
+// searchPath finds every file that has been at a path, under whatever tags that had then.
+func (s *versionSearch) searchPath(ctx context.Context, path string) (err error) {
+	stat := format.Query{Kind: format.Stat}
+	s.now, err = s.client.fresh().query(ctx, path, stat, device.ReadRequest{})
+	if err != nil {
+		return err
+	}
+	var versions []Version
+	err = s.newLog(path).Each(ctx, func(v Version) bool {
+		if versions = append(versions, v); v.Info != nil {
+			s.followed[lead{encodePath(v.tags), v.Info.ID, 0}] = true
+		}
+		return true
+	})
+	if err == nil {
+		err = s.findLinks(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	s.takeLog(versions, func(uint64) bool { return true })
+	_, err = s.eachInherited(ctx, func(size uint64) error {
+		a, err := (&View{client: s.client, epoch: size}).query(ctx, path, stat, device.ReadRequest{ShowsUnprotected: true})
+		if err == nil && a.Status == format.OK {
+			s.takeEntry(&a.Entry, size)
+		}
+		if err == errNotReader { // so this is no administrator's device, and only lists what it can
+			return nil
+		}
+		return err
+	})
+	return err
+}
+
+func (s *versionSearch) newLog(path string) *Log {
+	return &Log{client: s.client, path: path, Exhaustive: true, showsUnprotected: true}
+}
+
+func encodePath(path format.Path) string { return string(codec.Encode(&path)) }
+
+// findLinks reads the history for hard links, which the log of their source does not show.
+func (s *versionSearch) findLinks(ctx context.Context) error {
+	s.links = map[string][]format.Path{}
+	return s.client.device.Records(ctx, 1, s.now.epoch, func(r *proof.Record) error {
+		s.eachChangeIn(r, func(c *format.Change) {
+			if c.Action == format.HardLink {
+				from := encodePath(c.Path)
+				s.links[from] = append(s.links[from], c.To)
+			}
+		})
+		return nil
+	})
+}
+
+// eachInherited visits, oldest first, the states that no log leads to: the snapshots before the horizon, and then the horizon,
+// which it returns. If one expires meanwhile, it goes on with those that are left by then.
+func (s *versionSearch) eachInherited(ctx context.Context, visit func(size uint64) error) (horizon uint64, err error) {
+	isDone := map[uint64]bool{0: true, 1: true} // the first state is empty
+	for err = ErrExpired; errors.Is(err, ErrExpired); {
+		h, failure := s.client.device.Horizon(ctx)
+		if failure != nil {
+			return 0, failure
+		}
+		horizon, err = h.Size(), nil
+		sizes := []uint64{horizon}
+		for _, snapshot := range s.client.device.KnownPolicy().Snapshots {
+			sizes = append(sizes, min(snapshot.Size, horizon))
+		}
+		slices.Sort(sizes)
+		for _, size := range sizes {
+			if err == nil && !isDone[size] {
+				err = visit(size)
+				isDone[size] = err == nil
+			}
+		}
+	}
+	return horizon, err
+}
+
+// searchOtherNames finds the files in the inherited states, and follows them through the history.
+// A lead goes cold if the horizon passes it, and the file is then taken up again at the new horizon.
+func (s *versionSearch) searchOtherNames(ctx context.Context) error {
+	walker := newStateWalker(s.client)
+	for {
+		for ; len(s.leads) > 0; s.leads = s.leads[1:] {
+			if err := s.follow(ctx, s.leads[0]); err != nil {
+				return err
+			}
+		}
+		var names map[string]uint64 // of the files, in the last state
+		_, err := s.eachInherited(ctx, func(size uint64) error {
+			names = map[string]uint64{}
+			return walker.walk(ctx, size, func(dir format.Path, child *state.Child) bool {
+				file := uint64(child.Entry.ID)
+				if s.files[file] {
+					s.takeEntry(&child.Entry, size)
+					names[encodePath(useBy(dir, child, size).path)] = file
+				}
+				return s.files[file]
+			})
+		})
+		for path, file := range names {
+			s.pursue(lead{path, file, 0})
+		}
+		if err != nil || len(s.leads) == 0 {
+			return err
+		}
+	}
 }
 
 func (s *versionSearch) take(info *Info) {
@@ -95,8 +193,13 @@ func (s *versionSearch) takeLog(newestFirst []Version, isWanted func(file uint64
 			continue
 		}
 		s.take(v.Info)
+		for _, link := range s.links[encodePath(v.tags)] {
+			s.addLead(link, v.Info.ID, 0)
+		}
 		switch c := v.cause; {
 		case c == nil:
+		case c.Action == format.HardLink:
+			s.addLead(c.Path, v.Info.ID, 0)
 		case c.Action.HasTo() && v.tags.Within(c.To):
 			s.addLead(slices.Concat(c.Path, v.tags[len(c.To):]), v.Info.ID, v.Epoch)
 		case !slices.Equal(c.Path, v.tags): // it was changed through another name
@@ -112,7 +215,10 @@ func (s *versionSearch) takeLog(newestFirst []Version, isWanted func(file uint64
 }
 
 func (s *versionSearch) addLead(path format.Path, file, epoch uint64) {
-	l := lead{string(codec.Encode(&path)), file, epoch}
+	s.pursue(lead{encodePath(path), file, epoch})
+}
+
+func (s *versionSearch) pursue(l lead) {
 	if !s.followed[l] {
 		s.followed[l] = true
 		s.leads = append(s.leads, l)
@@ -141,8 +247,7 @@ func (s *versionSearch) readLog(ctx context.Context, l lead) (versions []Version
 	if l.epoch > 0 {
 		era.epoch = l.epoch
 	}
-	log := &Log{client: s.client, Exhaustive: true}
-	_, err = log.eachSince(ctx, &era, 0, func(v Version) bool {
+	_, err = s.newLog("").eachSince(ctx, &era, 0, func(v Version) bool {
 		versions = append(versions, v)
 		if l.epoch == 0 || v.Info == nil || v.Info.ID != l.file {
 			return true
@@ -154,131 +259,12 @@ func (s *versionSearch) readLog(ctx context.Context, l lead) (versions []Version
 	return versions, err
 }
 
-// searchSnapshots looks through those that no log reaches. The file may have had any name then.
-func (s *versionSearch) searchSnapshots(ctx context.Context, horizon uint64) error {
-	searched := map[format.Hash]bool{}
-	for _, snapshot := range s.client.device.KnownPolicy().Snapshots {
-		if snapshot.Size == 0 || snapshot.Size >= horizon {
-			continue
-		}
-		err := s.client.walkOldTags(ctx, snapshot.Size, func(dir format.Path, child *state.Child) bool {
-			path := s.now.tags
-			isOnTheWay := len(dir) < len(path) && path.Within(dir) && path[len(dir)] == child.Tag
-			if isOnTheWay && len(dir) == len(path)-1 || s.files[uint64(child.Entry.ID)] {
-				s.takeChild(child, snapshot.Size)
-			}
-			isNew := !searched[child.Tree]
-			searched[child.Tree] = true
-			return isNew || isOnTheWay
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *versionSearch) takeChild(child *state.Child, epoch uint64) {
-	if child.Entry.Kind == format.File {
+func (s *versionSearch) takeEntry(e *format.Entry, epoch uint64) {
+	if e.Kind == format.File {
+		bare := *e
+		bare.Xattrs = nil // they may be under another zone's keys
 		d := s.now.decoder
 		d.epoch = epoch
-		s.take(new(d.info(s.now.name, &child.Entry, child.Tree)))
+		s.take(new(d.info(s.now.name, &bare, format.Hash{})))
 	}
-}
-
-// A use is some contents that a path had in an epoch.
-type use struct {
-	path   format.Path
-	root   format.Hash
-	levels uint8
-	epoch  uint64
-}
-
-func useBy(dir format.Path, child *state.Child, epoch uint64) use {
-	return use{append(slices.Clip(dir), child.Tag), child.Entry.Content.Root, child.Entry.Content.Levels, epoch}
-}
-
-func (s *versionSearch) searchPresent(ctx context.Context) error {
-	view, err := s.client.View(ctx)
-	if err != nil {
-		return err
-	}
-	s.searchedTo = view.epoch
-	var large []use
-	err = view.walkTags(ctx, nil, func(dir format.Path, child *state.Child) bool {
-		if s.files[uint64(child.Entry.ID)] {
-			s.takeChild(child, view.epoch)
-		}
-		if child.Entry.Content.Levels > 0 {
-			large = s.notePresentRoot(useBy(dir, child, view.epoch), large)
-		}
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	return s.searchInside(ctx, large, s.notePresent)
-}
-
-// notePresentRoot notes a file if it is one of the versions, and appends it to large if it has an index.
-func (s *versionSearch) notePresentRoot(u use, large []use) []use {
-	if _, isVersion := s.versions[u.root]; isVersion {
-		s.notePresent(u, u.root)
-	}
-	if u.levels > 1 {
-		return append(large, u)
-	}
-	return large
-}
-
-func (s *versionSearch) notePresent(u use, version format.Hash) {
-	s.inUse[version] = true
-	s.holders = append(s.holders, u.path)
-}
-
-// searchInside notes each large file that has a whole version as one of its blocks, as after an append.
-func (s *versionSearch) searchInside(ctx context.Context, files []use, note func(use, format.Hash)) error {
-	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(indexReaders)
-	for _, f := range files {
-		group.Go(func() error {
-			found, err := s.versionsBelow(ctx, f.root, f.levels, map[format.Hash]bool{})
-			mu.Lock()
-			defer mu.Unlock()
-			for _, root := range slices.Compact(found) {
-				note(f, root)
-			}
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-// versionsBelow returns the versions that are among the blocks below an index.
-func (s *versionSearch) versionsBelow(ctx context.Context, root format.Hash, levels uint8, read map[format.Hash]bool) (found []format.Hash, err error) {
-	if levels < 2 || read[root] {
-		return nil, nil
-	}
-	read[root] = true
-	block, err := s.client.bulk.Get(ctx, root)
-	if err != nil && !errors.Is(err, blockrpc.ErrMissing) {
-		return nil, err
-	}
-	s.client.activity.NoteVerified()
-	var index format.Index
-	if codec.Decode(block, &index) != nil {
-		return nil, nil // no reader gets past it either
-	}
-	for _, child := range index.Children {
-		if _, isVersion := s.versions[child]; isVersion {
-			found = append(found, child)
-		}
-		below, err := s.versionsBelow(ctx, child, levels-1, read)
-		if err != nil {
-			return nil, err
-		}
-		found = append(found, below...)
-	}
-	return found, nil
 }

@@ -8,40 +8,77 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 )
 
 // Whoever can write at a leaked path can name any block as its contents, even that of a file which he cannot read.
 // So a version counts as the leaked file's only if no other file had its root block first. See journal/testing-the-guards.md.
 
 // searchEarlier finds the versions that other files had first, or already had in the oldest state that has them.
-func (s *versionSearch) searchEarlier(ctx context.Context, horizon uint64) error {
-	type index struct {
-		root   format.Hash
-		levels uint8
+// began is the horizon from which on the versions were sought.
+func (s *versionSearch) searchEarlier(ctx context.Context, began uint64) error {
+	large := map[rootAtLevel]use{}
+	inherited := map[uint64]bool{} // the sizes of states in which nothing says when a file was saved
+	since := func(u use) uint64 {
+		if inherited[u.epoch] {
+			return min(u.epoch, began)
+		}
+		return u.epoch
 	}
-	large := map[index]use{}
 	noteBlock := func(u use, block format.Hash) {
 		version := s.versions[block].Epoch // or 0, if it is none
-		isEarlier := u.epoch < version || u.epoch == version && version <= horizon
+		isEarlier := since(u) < version || since(u) == version && version <= began
 		if first, isKnown := s.earlier[block]; isEarlier && (!isKnown || u.epoch < first.epoch) {
 			s.earlier[block] = u
 		}
 	}
 	note := func(u use) {
 		noteBlock(u, u.root)
-		key := index{u.root, u.levels}
-		if known, isKnown := large[key]; u.levels > 1 && (!isKnown || u.epoch < known.epoch) {
-			large[key] = u
+		isKept := u.levels > 1 && !u.isScratch
+		if known, isKnown := large[u.rootAtLevel]; isKept && (!isKnown || since(u) < since(known)) {
+			large[u.rootAtLevel] = u
 		}
 	}
-	// In this order, the search fails if the horizon passes any epoch that it has not read.
+	// In this order, what the horizon takes from the epochs meanwhile is found in its state.
 	if err := s.eachWritten(ctx, note); err != nil {
 		return err
 	}
-	if err := s.eachInherited(ctx, horizon, note); err != nil {
+	walker := newStateWalker(s.client)
+	_, err := s.eachInherited(ctx, func(size uint64) error {
+		inherited[size] = true
+		return walker.walk(ctx, size, func(dir format.Path, child *state.Child) bool {
+			if child.Entry.Content.Levels > 0 && !s.files[uint64(child.Entry.ID)] {
+				note(useBy(dir, child, size))
+			}
+			return false
+		})
+	})
+	if err != nil {
 		return err
 	}
-	return s.searchInside(ctx, slices.Collect(maps.Values(large)), noteBlock)
+	unread, err := s.searchInside(ctx, slices.Collect(maps.Values(large)), noteBlock)
+	if err != nil || len(unread) == 0 {
+		return err
+	}
+	return s.eachDoubt(ctx, unread, noteBlock)
+}
+
+// eachDoubt visits each version for each old file that may have had it, since its index is missing though it is to be kept.
+func (s *versionSearch) eachDoubt(ctx context.Context, unread []use, visit func(use, format.Hash)) error {
+	horizon, err := s.client.device.Horizon(ctx)
+	if err != nil {
+		return err
+	}
+	for _, u := range unread {
+		_, isVersion := s.versions[u.root]
+		if isVersion || verify.CheckExpired(u.epoch, horizon.Size(), s.client.device.KnownPolicy()) == nil {
+			continue
+		}
+		for root := range s.versions {
+			visit(u, root)
+		}
+	}
+	return nil
 }
 
 // eachWritten visits the contents that were saved between the horizon and the last version.
@@ -59,40 +96,20 @@ func (s *versionSearch) eachWritten(ctx context.Context, visit func(use)) error 
 }
 
 func (s *versionSearch) eachWrittenIn(r *proof.Record, visit func(use)) {
+	s.eachChangeIn(r, func(c *format.Change) {
+		if c.Content.Levels > 0 {
+			visit(useOf(c.Path, &c.Content, r.Header.Number+1))
+		}
+	})
+}
+
+// eachChangeIn visits the changes that an epoch has applied.
+func (s *versionSearch) eachChangeIn(r *proof.Record, visit func(*format.Change)) {
 	s.client.activity.NoteVerified()
 	for i := range r.Counted {
 		n := &r.Counted[i]
-		for _, c := range n.Structure.Update.Changes {
-			if n.Result.Status == format.OK && c.Content.Levels > 0 {
-				visit(use{c.Path, c.Content.Root, c.Content.Levels, r.Header.Number + 1})
-			}
+		for j := 0; n.Result.Status == format.OK && j < len(n.Structure.Update.Changes); j++ {
+			visit(&n.Structure.Update.Changes[j])
 		}
 	}
-}
-
-// eachInherited visits other files' contents at the horizon, and in the snapshots before it. Nothing says when those were saved.
-func (s *versionSearch) eachInherited(ctx context.Context, horizon uint64, visit func(use)) error {
-	states := []uint64{horizon}
-	for _, snapshot := range s.client.device.KnownPolicy().Snapshots {
-		states = append(states, min(snapshot.Size, horizon))
-	}
-	slices.Sort(states)
-	searched := map[format.Hash]bool{}
-	for _, size := range slices.Compact(states) {
-		if size == 0 {
-			continue
-		}
-		err := s.client.walkOldTags(ctx, size, func(dir format.Path, child *state.Child) bool {
-			if child.Entry.Content.Levels > 0 && !s.files[uint64(child.Entry.ID)] {
-				visit(useBy(dir, child, size))
-			}
-			isNew := !searched[child.Tree]
-			searched[child.Tree] = true
-			return isNew
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

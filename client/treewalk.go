@@ -28,8 +28,9 @@ type tagWalk struct {
 	// visit is called for one entry at a time, a directory before its children. It
 	// reports whether to list those, and must copy what it keeps of the child.
 	visit func(dir format.Path, child *state.Child) bool
-	// skipsUnprotected passes over what a directory held before it became protected, which nobody is shown.
-	skipsUnprotected bool
+	// listed, unless nil, is called like visit, after the last entry of each directory.
+	listed           func(dir format.Path, tree format.Hash)
+	showsUnprotected bool // see device.ReadRequest
 
 	mu   sync.Mutex
 	next []format.Query // pages that are still to be read
@@ -38,11 +39,6 @@ type tagWalk struct {
 // walkTags visits all that is inside a directory.
 func (v *View) walkTags(ctx context.Context, top format.Path, visit func(format.Path, *state.Child) bool) error {
 	return (&tagWalk{view: v, visit: visit}).run(ctx, top)
-}
-
-// walkOldTags visits all that can be read of an old state.
-func (c *Client) walkOldTags(ctx context.Context, epoch uint64, visit func(format.Path, *state.Child) bool) error {
-	return (&tagWalk{view: &View{client: c, epoch: epoch}, visit: visit, skipsUnprotected: true}).run(ctx, nil)
 }
 
 func (t *tagWalk) run(ctx context.Context, top format.Path) error {
@@ -67,16 +63,12 @@ func (t *tagWalk) want(dir format.Path, after *format.Tag) {
 }
 
 func (t *tagWalk) read(ctx context.Context, pages []format.Query) error {
-	reading, err := t.view.client.device.Read(ctx, device.ReadRequest{At: t.view.epoch, Queries: pages})
-	isSkipped := t.skipsUnprotected && errors.Is(err, ErrUnprotected)
-	if half := len(pages) / 2; half > 0 && (isSkipped || errors.Is(err, ErrTooLarge)) {
+	reading, err := t.view.client.device.Read(ctx, device.ReadRequest{At: t.view.epoch, Queries: pages, ShowsUnprotected: t.showsUnprotected})
+	if half := len(pages) / 2; half > 0 && errors.Is(err, ErrTooLarge) {
 		if err := t.read(ctx, pages[:half]); err != nil {
 			return err
 		}
 		return t.read(ctx, pages[half:])
-	}
-	if isSkipped {
-		return nil
 	}
 	if err != nil {
 		return err
@@ -108,5 +100,7 @@ func (t *tagWalk) visitPage(dir format.Path, page *state.Answer) {
 	}
 	if page.More {
 		t.want(dir, new(page.Children[len(page.Children)-1].Tag))
+	} else if t.listed != nil {
+		t.listed(dir, page.Tree)
 	}
 }

@@ -33,7 +33,7 @@ func (c *Client) baseFor(ctx context.Context, name string) (content.Base, error)
 
 // base is for a new version of f that is to be written at name, in zone.
 func (f *File) base(name string, zone *secret.Zone) content.Base {
-	base := content.Base{Keys: zone.Newest(), Uploads: uploadsTo{f.client.uploads, path.Dir(name)}, IsPurged: f.client.isPurged, IsStored: f.client.isStored}
+	base := content.Base{Keys: zone.Newest(), Uploads: uploadsTo{f.client.uploads, path.Dir(name)}, IsPurged: f.client.isForbidden, IsStored: f.client.isStored}
 	// Whoever knew an older key must not learn that the new version is the same.
 	// In a larger file the digests see to that.
 	if f.info.ref.Levels > 1 || f.info.generation == base.Keys {

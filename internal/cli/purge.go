@@ -53,7 +53,7 @@ func (a *app) purge(ctx context.Context, c *client.Client, path string, flags pu
 		return fmt.Errorf("nothing is purged, since present files hold some of the versions: %s; remove them, or give --keep-present",
 			printable(strings.Join(plan.Kept, ", ")))
 	case len(plan.Shared) > 0 && !flags.keepShared && !flags.eraseShared:
-		return fmt.Errorf("nothing is purged, since other files had some of the versions first, and would lose them from their history: %s; "+
+		return fmt.Errorf("nothing is purged, since other files had some of the versions first, or may have, and would lose them from their history: %s; "+
 			"give --keep-shared or --erase-shared", printable(firstHolders(plan.Shared)))
 	case len(plan.Versions) == 0:
 		a.say("There is nothing left to purge.")

@@ -115,6 +115,7 @@ const (
 	TooManyNames // the file has MaxNames already
 	OverQuota    // it would take a directory or a user past a limit
 	Purged       // an administrator has had those contents erased
+	Barred       // an administrator has begun to purge those contents
 	statuses
 )
 
@@ -127,6 +128,7 @@ var statusNames = [...]string{
 	"it would make a path more than 256 names deep",
 	"another device has a lease there", "locked by another owner", "the lock or lease was lost",
 	"too many links", "quota exceeded", "an administrator has purged these contents",
+	"an administrator has begun to purge these contents",
 }
 
 func (s Status) String() string {

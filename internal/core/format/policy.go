@@ -309,6 +309,8 @@ type Edits struct {
 	Quotas []Quota
 	// Purged are root blocks that servers must erase. They are added to the policy's.
 	Purged []Hash
+	// Barred are root blocks that no save may name until the next amendment, which can then purge them.
+	Barred []Hash
 }
 
 // IsOnlyAboutPeople reports whether the edits change nothing but users and devices.
@@ -328,7 +330,8 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 	hasCharter := e.Charter != nil
 	hasListeners := e.Listeners != nil
 	hasSpace := len(e.Quotas) > 0 || len(e.Purged) > 0
-	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners, &hasSpace)
+	hasBars := len(e.Barred) > 0
+	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners, &hasSpace, &hasBars)
 	if hasSettings {
 		if c.Reading() {
 			e.Settings = new(Settings)
@@ -355,6 +358,11 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 	}
 	if hasSpace {
 		e.codeSpace(c)
+	}
+	if hasBars {
+		if codec.List(c, &e.Barred, MaxPurged); len(e.Barred) == 0 {
+			c.Fail("an empty part of an amendment")
+		}
 	}
 }
 

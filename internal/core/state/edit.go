@@ -183,6 +183,9 @@ func (ed *editor) write(c *format.Change, leaf *merkle.Node, e *format.Entry) fo
 	if ed.policy.IsPurged(c.Content.Root) {
 		return format.Purged
 	}
+	if ed.policy.isBarred(c.Content.Root) {
+		return format.Barred
+	}
 	kind := format.Dir
 	switch c.Action {
 	case format.WriteFile:

@@ -18,7 +18,7 @@ type Policy struct {
 	FS         format.Hash
 	Hash       format.Hash // of the last amendment
 	Number     uint64      // of the last amendment
-	KeyVersion uint32      // rises whenever the keys for some path change, it becomes protected, or it may cease to be scratch
+	KeyVersion uint32      // rises whenever the keys for some path change, it becomes protected, it may cease to be scratch, or roots are barred
 
 	Settings format.Settings
 	Nodes    []format.Node
@@ -32,6 +32,7 @@ type Policy struct {
 	Listeners format.Listeners // in no order; none is revoked
 	Quotas    []format.Quota
 	Purged    []format.Hash // sorted
+	Barred    []format.Hash // sorted; those of the last amendment
 
 	Charter *format.Charter // nil before version 4 of apply
 
@@ -77,6 +78,9 @@ func (p *Policy) Code(c *codec.Coder) {
 		p.Listeners.Code(c)
 		codec.List(c, &p.Quotas, format.MaxQuotas)
 		codec.List(c, &p.Purged, format.MaxPurged)
+	}
+	if p.Settings.Apply >= format.ApplyBars {
+		codec.List(c, &p.Barred, format.MaxPurged)
 	}
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")

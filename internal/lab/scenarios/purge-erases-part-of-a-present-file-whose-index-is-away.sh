@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A present file has a removed file's version as its first block. While the pack with its index is moved aside (as a node's own
-# message advises for one that it cannot read), `purge --yes` of the removed file exits 0 and erases that block. When the pack
-# is back, the present file is unreadable for good. Breaks B70; garbage collection frees nothing in just this case.
-# Cause: versionsBelow (client/purgesearch.go) takes a missing index for one that holds none of the versions.
-# CONTROL=1: the pack stays, and purge refuses.
-# Open bug: expected to fail.
+# A present file has a removed file's version as its first block. While the pack with its index is moved aside, `purge --yes`
+# of the removed file must not erase that block. B70. CONTROL=1: the pack stays.
 . "$(dirname "$0")/lib.bash"
 up() { "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2; }
 down() { "$FG" dev down $C >/dev/null 2>&1 || exit 2; }

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# `purge` of a version that is still kept fails as "expired" (exit 1), and erases nothing, if a round of garbage collection
-# moves the horizon during its search. A search reads all history and the whole tree, so one that outlasts a round cannot
-# succeed. Breaks B70. Cause: searchEarlier (client/purgeshared.go) walks the state at the horizon that the search
-# began with, and nothing tries again. Rounds are a second apart here. CONTROL=1: the usual retention, so none comes.
-# Open bug: expected to fail.
+# `purge` works though rounds of garbage collection, a second apart here, move the horizon during its search. B70.
+# CONTROL=1: the usual retention, so none comes.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 mkdir -p $T/tree/d{1..1500}/sub && as bob put -r $T/tree /tree >/dev/null 2>&1 || exit 2

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# A directory must be empty to become protected, so its file is removed and saved again afterwards. From then on "purge" of
-# that path always fails, and erases neither the version from before nor those saved under the protection, which any reader
-# can still fetch. Breaks B70 and B72. Cause: PlanPurge (client/purge.go, purgesearch.go) gives up when the path's log meets
-# ErrUnprotected, from Device.Trace in internal/device/history.go.
+# "purge" works on a path in a protected directory that also held a file before the protection. B70 and B72.
 # CONTROL=1 has no file at that path before the protection.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 && as alice mkdir /keys || exit 2
 [ -n "${CONTROL:-}" ] || { echo old | as alice put - /keys/release && as alice rm /keys/release; } || exit 2

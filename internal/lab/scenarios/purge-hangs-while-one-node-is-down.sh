@@ -1,11 +1,6 @@
 #!/usr/bin/env bash
-# Once any large file (over one block) has been purged, no later purge, of any other file, works while one node of five
-# is down: it waits, and ends with "no answer from the servers" (exit 3). So a leaked secret stays readable.
-# Breaks B3 (no call fails while a majority is left) and B72 (a node that was down erases when it has caught up).
-# Cause: versionsBelow (client/purgesearch.go) fetches the index of every large version in the history, also of those
-# that are gone on purpose (purged, or scratch and freed), and a block counts as absent only once EVERY node denies it.
+# `purge` works while one node of five is down, though a large file has been purged before. B3 and B72.
 # SCRATCH=1: a freed scratch file, as in any build cache, stands for the earlier purge. CONTROL=1: neither; the node is down.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 5 >/dev/null 2>&1 && as alice mkdir /d || exit 2
 [ -z "$SCRATCH" -o -n "$CONTROL" ] || as alice rule set /d --writers everyone --scratch >/dev/null 2>&1 || exit 2

@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
 # A file is in snapshot v1 as /draft.env, is renamed and edited, is in v2 as /prod.env, and is removed. Once that history
-# has expired, `purge --yes /prod.env` exits 0 and erases v2's version, but the same file's version in v1 stays readable,
-# with no word of it. Breaks B70 ("across renames and snapshots") and docs/space.md, whose exceptions do not list this.
-# Cause: searchSnapshots (client/purgesearch.go) makes one pass. It learns the file's ID only in v2, after it has been through v1.
-# CONTROL=1: the history does not expire.
-# Open bug: expected to fail.
+# has expired, `purge --yes /prod.env` still erases both versions. B70. CONTROL=1: the history does not expire.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 echo "password=hunter2" | as bob put - /draft.env && as alice snapshot add v1 >/dev/null || exit 2

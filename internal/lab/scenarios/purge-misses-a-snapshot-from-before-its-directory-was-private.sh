@@ -1,10 +1,6 @@
 #!/usr/bin/env bash
-# /d/prod.env lies in a public directory, and in a snapshot. It is removed, /d is given readers of its own, and the file
-# is saved there again. Once that history has expired, `purge --yes /d/prod.env` exits 0, but neither lists nor erases the
-# version that the snapshot has AT THAT VERY PATH: the one that everybody has the keys to. Breaks B70.
-# Cause: searchSnapshots (client/purgesearch.go) looks for the path only by its present encrypted names (s.now.tags).
-# CONTROL=1: /d gets a rule with no readers of its own.
-# Open bug: expected to fail.
+# /d/prod.env is in a snapshot from before /d had readers of its own. Once that history has expired, `purge --yes /d/prod.env`
+# still erases that version. B70. CONTROL=1: /d gets a rule with no readers of its own.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 echo "password=hunter2" | as bob put - /d/prod.env && as alice snapshot add v1 >/dev/null && as bob rm /d/prod.env || exit 2
