@@ -219,3 +219,18 @@ func TestAPurgeReachesWhatAProtectionHides(t *testing.T) {
 	alice.ok(alice.RemoveRule(alice.ctx, "/keys"))
 	alice.failsIn(old, "/keys/k", client.ErrPurged)
 }
+
+func TestAPurgeDoubtsAnOlderFileWhoseIndexIsMissing(t *testing.T) {
+	cluster, alice, _ := start(t, 1)
+	alice.apply(alice.file("/large", noiseText(1, 5<<20)))
+	alice.loseAllBlocks(cluster)
+	alice.apply(alice.file("/leak", "secret"))
+	alice.apply(client.Remove("/leak"))
+	if _, err := alice.PlanPurge(alice.ctx, "/leak"); err == nil || !strings.Contains(err.Error(), "/large") {
+		t.Fatalf("beside a present file with no index: %v", err)
+	}
+	alice.apply(client.Remove("/large"))
+	if shared := alice.planPurge("/leak", nil).Shared; len(shared) != 1 || shared[0].FirstAt != "/large" {
+		t.Fatalf("got %v", shared)
+	}
+}

@@ -109,7 +109,9 @@ func (s *versionSearch) eachChangeIn(r *proof.Record, visit func(*format.Change)
 	for i := range r.Counted {
 		n := &r.Counted[i]
 		for j := 0; n.Result.Status == format.OK && j < len(n.Structure.Update.Changes); j++ {
-			visit(&n.Structure.Update.Changes[j])
+			change := n.Structure.Update.Changes[j]
+			change.Content.Scratch = change.Content.Scratch && n.Result != format.KeepsScratch
+			visit(&change)
 		}
 	}
 }

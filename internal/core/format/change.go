@@ -141,8 +141,12 @@ func (s Status) String() string {
 // A Result is the outcome of a counted structure.
 type Result struct {
 	Status Status
-	Change uint16 // which change was refused
+	Change uint16 // which change was refused; for OK, see KeepsScratch
 }
+
+// KeepsScratch is the result of an update that wrote scratch contents to a file which also has a name under
+// a plain rule. That file is not scratch, and servers keep all that the update wrote for the usual time.
+var KeepsScratch = Result{Status: OK, Change: 1}
 
 func (r *Result) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Status)

@@ -26,8 +26,9 @@ type editor struct {
 	// following is set by ApplyWithin, which has only that directory, and no registry.
 	following *format.Path
 
-	wrote     bool
-	protected *format.Rule // the protected directory that it wrote in, if any
+	keepsScratch bool // see format.KeepsScratch
+	wrote        bool
+	protected    *format.Rule // the protected directory that it wrote in, if any
 }
 
 func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp, token *format.TokenGrant) (*editor, format.Result) {
@@ -48,7 +49,11 @@ func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp, token
 			return ed, format.Result{Status: status, Change: uint16(i)}
 		}
 	}
-	return ed, ed.settleCharges()
+	result := ed.settleCharges()
+	if result.Status == format.OK && ed.keepsScratch {
+		result = format.KeepsScratch
+	}
+	return ed, result
 }
 
 func (ed *editor) overBudget() bool { return ed.walk.Cost() > ed.limit }
@@ -177,8 +182,12 @@ func (ed *editor) permit(path format.Path) format.Status {
 }
 
 func (ed *editor) write(c *format.Change, leaf *merkle.Node, e *format.Entry) format.Status {
-	if c.Content.Scratch && !ed.mayBeScratch(c.Path, e) {
-		return format.Denied
+	content := c.Content
+	if content.Scratch && !ed.mayBeScratch(c.Path, e) {
+		if ed.policy.Settings.Apply < format.ApplyBars || !ed.ruleOf(c.Path).Scratch {
+			return format.Denied
+		}
+		content.Scratch, ed.keepsScratch = false, true // its writer cannot know of the other names
 	}
 	if ed.policy.IsPurged(c.Content.Root) {
 		return format.Purged
@@ -207,7 +216,7 @@ func (ed *editor) write(c *format.Change, leaf *merkle.Node, e *format.Entry) fo
 		*e = format.Entry{Kind: kind, ID: ed.stamp, IDMaker: ed.maker(), Name: c.Name, Attr: c.Attr}
 	}
 	if c.Action <= format.WriteSymlink {
-		e.Content = c.Content
+		e.Content = content
 	}
 	if e.Ctime = ed.time; c.Fields&format.FieldCtime != 0 {
 		e.Ctime = c.Ctime

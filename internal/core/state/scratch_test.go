@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
@@ -33,7 +34,13 @@ func TestOnlyARuleMakesContentsScratch(t *testing.T) {
 	w.expect(format.CrossZone, w.update(1, fx.HardLink("/cache/dir/f", "/f")))
 
 	// A name from before the rule must not take the history from those outside.
-	w.expect(format.Denied, w.update(1, scratch("/cache/linked")))
+	w.expect(format.Denied, w.update(1, scratch("/linked")))
+	w.expect(format.OK, w.update(1, scratch("/cache/linked")))
+	for _, name := range []string{"/linked", "/cache/linked"} {
+		if found := w.Query(new(merkle.Walk), &format.Query{Kind: format.Stat, Path: fx.Path(name)}); found.Entry.Content.Scratch {
+			t.Fatalf("%s has become scratch", name)
+		}
+	}
 
 	// An update that was made under the old rule is made again, and not refused.
 	late := w.update(1, scratch("/cache/g"))

@@ -214,7 +214,12 @@ func writtenIn(counted []format.Counted) iter.Seq[*format.Content] {
 		for i := range counted {
 			changes := counted[i].Structure.Update.Changes
 			for j := 0; j < len(changes) && counted[i].Result.Status == format.OK; j++ {
-				if n := &changes[j].Content; n.Levels > 0 && !yield(n) {
+				n := &changes[j].Content
+				if counted[i].Result == format.KeepsScratch {
+					n = new(*n)
+					n.Scratch = false
+				}
+				if n.Levels > 0 && !yield(n) {
 					return
 				}
 			}

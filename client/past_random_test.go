@@ -1,0 +1,247 @@
+package client_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+var (
+	pastSeeds     = flag.Uint64("past.seeds", 6, "how many histories TestThePastUnderRandomRules tries")
+	pastFirstSeed = flag.Uint64("past.first", 0, "the first of them")
+)
+
+type pastFile struct {
+	id        uint64
+	text      string // no two writes have the same
+	isScratch bool
+}
+
+type pastTree map[string]pastFile
+
+type pastSnapshot struct {
+	view  *client.View
+	tree  pastTree
+	rules map[string]client.Rule
+}
+
+// A pastModel holds the promises about the past against the trees that the present has shown.
+type pastModel struct {
+	user
+	*rand.Rand
+	cluster   *inproc.Cluster
+	now       pastTree
+	history   []pastTree // since the last expiry
+	snapshots []pastSnapshot
+	rules     map[string]client.Rule
+	purged    map[string]bool // by text
+}
+
+var pastDirs = []string{"/a", "/b", "/c"}
+
+func TestThePastUnderRandomRules(t *testing.T) {
+	t.Parallel()
+	for seed := *pastFirstSeed; seed < *pastFirstSeed+*pastSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			cluster, alice, _ := start(t, 1)
+			m := &pastModel{user: alice, Rand: rand.New(rand.NewPCG(seed, 0)), cluster: cluster, rules: map[string]client.Rule{}, purged: map[string]bool{}}
+			for _, dir := range pastDirs {
+				m.apply(client.Mkdir(dir, none))
+			}
+			steps := []func(){m.write, m.write, m.write, m.write, m.move, m.move, m.move, m.changeRule, m.changeQuota, m.snapshot, m.restore, m.purge}
+			const length = 90
+			expiry := m.IntN(length)
+			for i := range length {
+				if i == expiry {
+					m.expire()
+				}
+				steps[m.IntN(len(steps))]()
+				m.now = m.readTree()
+				m.history = append(m.history, m.now)
+			}
+			m.checkSnapshots()
+		})
+	}
+}
+
+func (m *pastModel) dir() string  { return pastDirs[m.IntN(len(pastDirs))] }
+func (m *pastModel) name() string { return fmt.Sprint(m.dir(), "/", m.IntN(3)) }
+
+func (m *pastModel) allow(err error, refusals ...error) {
+	m.t.Helper()
+	if !slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }) {
+		m.ok(err)
+	}
+}
+
+func (m *pastModel) readTree() pastTree {
+	tree := pastTree{}
+	for _, dir := range pastDirs {
+		for info, err := range m.List(m.ctx, dir) {
+			m.ok(err)
+			var text strings.Builder
+			m.ok(m.OpenInfo(info).Verify(m.ctx, &text))
+			tree[path.Join(dir, info.Name)] = pastFile{info.ID, text.String(), info.Scratch}
+		}
+	}
+	return tree
+}
+
+func (m *pastModel) write() {
+	name, text := m.name(), fmt.Sprint(m.Uint64(), strings.Repeat(".", m.IntN(40)))
+	m.t.Log("write", name, text)
+	m.allow(m.try(m.file(name, text)), client.ErrOverQuota)
+}
+
+func (m *pastModel) move() {
+	from, to, how := m.name(), m.name(), m.IntN(3)
+	m.t.Log([]string{"rename", "link", "remove"}[how], from, to)
+	change := []client.Change{client.Rename(from, to), client.Link(from, to), client.Remove(from)}[how]
+	m.allow(m.try(change), client.ErrNotExist, client.ErrExist, client.ErrCrossZone, client.ErrOverQuota)
+}
+
+func (m *pastModel) changeRule() {
+	rule := client.Rule{Path: m.dir(), Writers: who("alice"), Protected: m.IntN(2) == 0, Scratch: m.IntN(3) == 0}
+	if m.IntN(3) == 0 {
+		rule.Readers = who("alice")
+	}
+	change := func() error { return m.SetRule(m.ctx, rule) }
+	if m.rules[rule.Path].Writers != nil && m.IntN(2) == 0 {
+		rule = client.Rule{Path: rule.Path}
+		change = func() error { return m.RemoveRule(m.ctx, rule.Path) }
+	}
+	m.t.Logf("rule %+v", rule)
+	err := change()
+	if errors.Is(err, client.ErrNotEmpty) {
+		for name := range m.now {
+			if path.Dir(name) == rule.Path {
+				m.apply(client.Remove(name))
+			}
+		}
+		err = change()
+	}
+	m.ok(err)
+	m.rules[rule.Path] = rule
+	m.checkSnapshots()
+}
+
+func (m *pastModel) changeQuota() {
+	dir, limit := m.dir(), 30+m.Int64N(200)
+	m.t.Log("quota", dir, limit)
+	m.ok(m.SetQuotas(m.ctx, client.Usage{Bytes: limit}, dir))
+}
+
+func (m *pastModel) snapshot() {
+	m.t.Log("snapshot", len(m.snapshots))
+	m.snapshots = append(m.snapshots, pastSnapshot{m.keepSnapshot(fmt.Sprint("s", len(m.snapshots))), m.now, maps.Clone(m.rules)})
+}
+
+func (m *pastModel) expire() {
+	m.t.Log("expire")
+	m.expireHistory(m.cluster)
+	m.history = []pastTree{m.now}
+}
+
+func (m *pastModel) checkSnapshots() {
+	for i, s := range m.snapshots {
+		for name, file := range s.tree {
+			got, _, err := s.view.ReadFile(m.ctx, name)
+			switch dir := path.Dir(name); {
+			case m.rules[dir].Protected && !s.rules[dir].Protected:
+				m.is(err, client.ErrUnprotected)
+			case m.purged[file.text]:
+				m.is(err, client.ErrPurged)
+			case file.isScratch && errors.Is(err, client.ErrExpired):
+			case err != nil || string(got) != file.text:
+				m.t.Fatalf("%s in snapshot %d: got %q, %v; want %q", name, i, got, err, file.text)
+			}
+		}
+	}
+}
+
+func (m *pastModel) restore() {
+	if len(m.snapshots) == 0 {
+		return
+	}
+	i := m.IntN(len(m.snapshots))
+	old := m.snapshots[i].tree
+	err := m.snapshots[i].view.Restore(m.ctx, "/", nil)
+	m.t.Log("restore", i, err)
+	m.allow(err, client.ErrOverQuota, client.ErrPermission, client.ErrPurged, client.ErrUnprotected)
+	isRefused := errors.Is(err, client.ErrOverQuota) || errors.Is(err, client.ErrPermission)
+	after := m.readTree()
+	for name, before := range m.now {
+		_, isReplaceable := old[name]
+		isKept := after[name].text == before.text
+		isRestored := after[name].text == old[name].text
+		switch {
+		case before.isScratch && !isKept:
+			m.t.Fatalf("the scratch file %s is gone", name)
+		case !isKept && (!isRestored || isRefused && !isReplaceable):
+			m.t.Fatalf("%s is gone, and was not replaced", name)
+		case err == nil && !isReplaceable && !before.isScratch && isKept && !old.hasScratch(before.id):
+			m.t.Fatalf("%s is still there", name)
+		}
+	}
+	for name, file := range old {
+		isHidden := m.rules[path.Dir(name)].Protected && !m.snapshots[i].rules[path.Dir(name)].Protected
+		isLeftOut := isRefused || isHidden || file.isScratch || m.now[name].isScratch || m.purged[file.text]
+		if !isLeftOut && after[name].text != file.text {
+			m.t.Fatalf("%s is not restored", name)
+		}
+	}
+}
+
+func (tree pastTree) hasScratch(id uint64) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(tree)), func(f pastFile) bool { return f.id == id && f.isScratch })
+}
+
+// textsOf returns all that the files have held which some trees have at a name.
+func textsOf(name string, trees []pastTree) map[string]bool {
+	files, texts := map[uint64]bool{}, map[string]bool{}
+	for _, tree := range trees {
+		files[tree[name].id] = true
+	}
+	for _, tree := range trees {
+		for _, file := range tree {
+			if files[file.id] {
+				texts[file.text] = true
+			}
+		}
+	}
+	return texts
+}
+
+func (m *pastModel) purge() {
+	name, kept := m.name(), slices.Clone(m.history)
+	m.t.Log("purge", name)
+	for _, s := range m.snapshots {
+		kept = append(kept, s.tree)
+	}
+	texts := textsOf(name, kept)
+	plan, err := m.PlanPurge(m.ctx, name)
+	if len(texts) == 0 {
+		m.is(err, client.ErrNotExist)
+		return
+	}
+	m.ok(err)
+	for _, file := range m.now {
+		delete(texts, file.text)
+	}
+	maps.DeleteFunc(texts, func(text string, _ bool) bool { return m.purged[text] })
+	if plan.Versions = append(plan.Versions, plan.Shared...); len(plan.Versions) != len(texts) {
+		m.t.Fatalf("it would purge %v, want %v", plan.Versions, texts)
+	}
+	m.ok(m.Purge(m.ctx, plan))
+	maps.Copy(m.purged, texts)
+	m.checkSnapshots()
+}
