@@ -22,6 +22,7 @@ type draft struct {
 	escrow      []format.Grant // of the new keys
 	rotate      bool           // every zone gets a new secret
 	newlyPurged []format.Hash
+	barring     []format.Hash
 	// repeatable says that making the same change again replaces every key. Grants that
 	// do not fit in the amendment can then follow it, since an interruption can be mended.
 	repeatable bool
@@ -83,7 +84,7 @@ func (d *draft) edits() *format.Edits {
 	e := &format.Edits{
 		Nodes: changed(p.Nodes, d.Nodes), Groups: changed(p.Groups, d.Groups), Users: changed(p.Users, d.Users),
 		Devices: changed(p.Devices, d.Devices), Rules: changed(p.Rules, d.Rules), Keys: d.Keys[len(p.Keys):],
-		Snapshots: changed(p.Snapshots, d.Snapshots), Quotas: changed(p.Quotas, d.Quotas), Purged: d.newlyPurged,
+		Snapshots: changed(p.Snapshots, d.Snapshots), Quotas: changed(p.Quotas, d.Quotas), Purged: d.newlyPurged, Barred: d.barring,
 	}
 	if d.Settings != p.Settings {
 		e.Settings = &d.Settings

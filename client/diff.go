@@ -148,6 +148,7 @@ func alike(a, b *Info) bool {
 func (d *differ) entry(ctx context.Context, name string, tags format.Path, before, after *Info) error {
 	for _, info := range []*Info{before, after} {
 		if info != nil {
+			info.origin = originAt(tags)
 			info.Chain = chainAt(d.client.device.KnownPolicy(), tags)
 			info.Zone = zoneAt(d.client.device.KnownPolicy(), tags)
 		}

@@ -21,7 +21,8 @@ type Extent = content.Extent
 // holes take no room.
 func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, error) {
 	c := f.client
-	if _, err := c.locate(ctx, path); err != nil {
+	place, err := c.locate(ctx, path)
+	if err != nil {
 		return nil, fail("upload", path, err)
 	}
 	base := func(ctx context.Context) (content.Base, error) {
@@ -37,13 +38,14 @@ func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, erro
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}
-	return &Content{ref, block}, nil
+	return &Content{ref, block, new(originAt(place.tags))}, nil
 }
 
 // Seal is [Client.Upload] for up to 768 KB that waits for no server: the bytes
 // are sent with their update. They go into the cache too, for [Client.OpenCached].
 func (c *Client) Seal(ctx context.Context, path string, data []byte) (*Content, error) {
-	if _, err := c.locate(ctx, path); err != nil {
+	place, err := c.locate(ctx, path)
+	if err != nil {
 		return nil, fail("upload", path, err)
 	}
 	ref, block, err := content.EncryptLeaf(data)
@@ -53,7 +55,7 @@ func (c *Client) Seal(ctx context.Context, path string, data []byte) (*Content, 
 	if block != nil {
 		c.cache.Put(ref.Root, block)
 	}
-	return &Content{ref, block}, nil
+	return &Content{ref, block, new(originAt(place.tags))}, nil
 }
 
 // OpenCached is [Client.OpenInfo] that also reports whether the whole file is in
@@ -73,6 +75,10 @@ func (i Info) WithContent(n *Content) Info {
 	i.ref = n.ref
 	i.keyIsWrapped = false
 	i.generation = nil
+	i.isOwnWrite = true
+	if n.uploadedFor != nil {
+		i.uploadedFor = *n.uploadedFor
+	}
 	return i
 }
 

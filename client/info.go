@@ -55,7 +55,11 @@ type Info struct {
 	keyIsWrapped bool
 	wrapped      secret.WrappedKey
 	generation   *secret.KeySet // that ref's key was under
-	scratchTags  format.Path    // where a scratch file was found, unless by a log or a diff
+
+	// These tell why a block is absent: see absent.go.
+	origin      origin
+	uploadedFor origin
+	isOwnWrite  bool // its contents are those of WithContent, and of no entry that was read
 }
 
 // withKey returns i with the key of its contents. If its writer wrapped that

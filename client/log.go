@@ -214,6 +214,7 @@ func versionsOf(now *answer, step *device.TraceStep) (versions []Version) {
 		if d := now.decoder; child != nil {
 			d.epoch = e.Epoch
 			v.Info = new(d.info(now.name, &child.Entry, child.Tree))
+			v.Info.origin = originAt(now.tags)
 		}
 		versions = append(versions, v)
 	}

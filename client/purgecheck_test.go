@@ -70,7 +70,7 @@ func TestAPurgeSparesAVersionThatReturnsAfterItsLastCheck(t *testing.T) {
 func (u user) longer(path, to, text string) (client.Change, string) {
 	u.t.Helper()
 	all := text + noiseText(2, 4<<20)
-	kept, size := uint64(len(text)), uint64(len(all))
+	kept, size := int64(len(text)), int64(len(all))
 	edit := client.Edit{Size: size, Kept: kept, Written: []client.Extent{{Start: kept, End: size}}, Bytes: strings.NewReader(all)}
 	return client.Write(to, must(must(u.OpenFile(u.ctx, path)).Rewrite(u.ctx, to, edit)), none), all
 }

@@ -78,9 +78,7 @@ func (a *answer) entry() Info {
 	info := a.info(a.name, &a.Entry, a.Tree)
 	info.Chain = chainAt(a.policy, a.tags)
 	info.Zone = zoneAt(a.policy, a.tags)
-	if info.Scratch {
-		info.scratchTags = a.tags
-	}
+	info.origin = originAt(a.tags)
 	return info
 }
 
@@ -271,9 +269,7 @@ func (v *View) decodePage(ctx context.Context, path string, a *answer, each func
 		info := inside.info(name, &entry, child.Tree)
 		info.Chain = chain
 		info.Zone = zone
-		if info.Scratch {
-			info.scratchTags = append(slices.Clip(a.tags), child.Tag.Name())
-		}
+		info.origin = origin{a.tags, child.Tag.Name()}
 		if !each(info) {
 			return false, nil
 		}

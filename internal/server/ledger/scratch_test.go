@@ -8,10 +8,15 @@ import (
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
-func TestScratchFilesCountOnlyFromASizeOn(t *testing.T)      { testScratchFiles(t, false) }
-func TestScratchFilesOfColdHistoryCountTheSame(t *testing.T) { testScratchFiles(t, true) }
+func TestScratchFilesCountOnlyFromASizeOn(t *testing.T)      { testScratchFiles(t, false, false) }
+func TestScratchFilesOfColdHistoryCountTheSame(t *testing.T) { testScratchFiles(t, true, false) }
 
-func testScratchFiles(t *testing.T, isCold bool) {
+func TestALinkedFileKeepsItsHistoryUnderAScratchRule(t *testing.T) {
+	testScratchFiles(t, false, true)
+	testScratchFiles(t, true, true)
+}
+
+func testScratchFiles(t *testing.T, isCold, isLinkedOut bool) {
 	team := fixture.NewPresentTeam(0)
 	a := &aging{Server: team.Server(), t: t, team: team, client: team.Client(0)}
 	defer func() { a.Close() }()
@@ -25,6 +30,10 @@ func testScratchFiles(t *testing.T, isCold bool) {
 	}
 	update := func(c format.Change) (size uint64) { return save(fixture.Update(a.client.Policy, c)) }
 	update(fixture.Do(format.MakeDir, "cache"))
+	if isLinkedOut {
+		update(a.write("outside"))
+		update(fixture.HardLink("outside", "cache/f"))
+	}
 	rule := format.Rule{ID: 1, Path: fixture.Path("cache"), Writers: format.UserSet{Everyone: true}, Scratch: true}
 	before := save(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(a.client.Policy, 0, format.Edits{Rules: []format.Rule{rule}})})
 	file := a.write("cache/f")
@@ -44,17 +53,20 @@ func testScratchFiles(t *testing.T, isCold bool) {
 	if !isServed() {
 		t.Error("a present file is not served")
 	}
+	if isLinkedOut {
+		update(fixture.Do(format.Remove, "outside"))
+	}
 	removed := update(fixture.Do(format.Remove, "cache/f"))
 	if isCold {
 		newCooler(&wanderer{aging: a, rand: rand.New(rand.NewPCG(0, 0))}).coolAll()
 	}
-	if isServed() {
-		t.Error("a removed file is still served, so it would count as lost once it is freed")
+	if isServed() != isLinkedOut { // a scratch file would count as lost once it is freed
+		t.Errorf("the removed file is served: %v", found)
 	}
 	for from, want := range map[uint64]bool{0: true, before: true, written: true, removed: false} {
 		found = false
 		fixture.Must(0, a.Contents(from, unpaced, look))
-		if found != want {
+		if found != (want || isLinkedOut) {
 			t.Errorf("written at %d and removed at %d, kept from %d on: %v", written, removed, from, found)
 		}
 	}
