@@ -37,6 +37,7 @@ func (l *Log) restore() {
 	l.cfg.Logger.Info("restored a snapshot", "index", durable)
 	l.mu.Lock()
 	m.applied, m.durable, m.broken = durable, durable, false
+	l.audit.borrowed = true
 	l.unlock()
 }
 
@@ -87,7 +88,8 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	l.mu.Lock()
 	l.machine.sending++
 	broken := l.lacksState()
-	unproven := !l.leading()
+	isVoter := l.voters.has(p.id) || l.nextVoters().has(p.id) // the first entry may need its acknowledgement
+	unproven := !l.leading() || l.audit.owed && !isVoter
 	l.mu.Unlock()
 	defer func() {
 		l.mu.Lock()
@@ -99,7 +101,7 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 		return errors.New("there is no snapshot that new here")
 	}
 	if unproven {
-		return errors.New("this node does not lead, so its state may be from another history")
+		return errors.New("this node is not a confirmed leader, so its state may be from another history")
 	}
 	out := bufio.NewWriterSize(s, wire.StreamChunk)
 	if err := l.cfg.Machine.Snapshot(out); err != nil {
