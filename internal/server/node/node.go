@@ -76,6 +76,8 @@ type Node struct {
 	toldPolicy atomic.Bool
 	// foreigner is the last member that called in the name of another file system or cluster.
 	foreigner atomic.Pointer[foreigner]
+	// rivalHeard is when a member last said that it works in a cluster which neither replaces this one nor was replaced by it.
+	rivalHeard atomic.Pointer[time.Time]
 	// foreignersLogged has, for each message about one, when it was last true.
 	foreignersLogged sync.Map
 
@@ -129,9 +131,13 @@ func Start(c Config) (_ *Node, err error) {
 	if err := n.identify(); err != nil {
 		return nil, err
 	}
+	if n.membership.firstRun && n.membership.mayHaveRun() && !n.has(ledgerFolder) {
+		c.Logger.Warn("this node has lost its data and its membership, so it waits for nodes that have the history; unless the genesis lists them, give it a join line. " +
+			"If the file system has never run at all, make an empty file " + neverRanName + " beside each node's key, and restart them")
+	}
 	n.blocks, err = blocks.Open(blocks.Config{
 		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
-		RanBefore:      !n.membership.firstRun,
+		RanBefore:      !n.membership.firstRun || n.membership.mayHaveRun(),
 		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
 		IndexMemory:    c.TreeMemory / heap.TreePerIndex,
 		History:        history{n},
@@ -209,8 +215,8 @@ func (n *Node) identify() (err error) {
 }
 
 // setMembers passes on the newest nodes that are known, now that the ledger has the given
-// policy. It returns the list for the log.
-func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
+// policy. It returns what the log's SetMembers takes.
+func (n *Node) setMembers(policy *state.Policy, caughtUp bool) (forLog []format.Node, asOf uint64) {
 	err := n.membership.update(policy, caughtUp)
 	if caughtUp {
 		err = errors.Join(err, n.membership.noteWorking(n.cluster))
@@ -218,7 +224,7 @@ func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
 	if err != nil {
 		n.config.Logger.Error("cannot record the list of nodes", "error", err)
 	}
-	nodes := n.membership.nodes()
+	nodes, asOf := n.membership.roster()
 	before := *n.members.Swap(&nodes)
 	n.shutOutRemoved(before)
 	n.blocks.SetMembers(nodes)
@@ -228,12 +234,12 @@ func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
 		n.toldPolicy.Store(true)
 	}
 	// The log forgets no node. After a rollback it may know some that the policy does not.
-	forLog := slices.Clone(nodes)
+	forLog = slices.Clone(nodes)
 	for _, m := range before[min(len(before), len(nodes)):] {
 		m.State = format.NodeRemoved
 		forLog = append(forLog, m)
 	}
-	return forLog
+	return forLog, asOf
 }
 
 func (n *Node) voters() []format.NodeID {
@@ -410,6 +416,7 @@ func (n *Node) Stats() Stats {
 	b := r.current.Load()
 	status := r.log.Load().Status()
 	status.Trouble = cmp.Or(n.foreignerTrouble(), status.Trouble, n.damageTrouble())
+	status.Ready = status.Ready && !n.hasWorkingRival()
 	history := r.historyStats(b.ledger)
 	if err := r.stalled.Load(); err != nil {
 		status.Ready = false

@@ -18,7 +18,7 @@ func TestANodeThatWentDownBeforeItWasUndrainedGetsNoVote(t *testing.T) {
 			members := s.members(2)
 			members[drained.id].State = state
 			for _, n := range s.up() {
-				n.process.log.SetMembers(members)
+				n.process.log.SetMembers(members, 0)
 			}
 		}
 		setState(format.NodeDraining)
@@ -39,6 +39,30 @@ func TestANodeThatWentDownBeforeItWasUndrainedGetsNoVote(t *testing.T) {
 		if !s.until(simPatience, func() bool { return s.voters.has(drained.id) }) {
 			s.fail("no progress", "node %v gets no vote once it is back", drained)
 		}
+		s.over = true
+	})
+}
+
+func TestSimulationWithRememberedVoters(t *testing.T) {
+	for _, scenario := range []string{"mixed", "at-changes"} {
+		simulateSeeds(t, *simCount/2, func(s *simulation) {
+			s.keepsCommittedVoters = true
+			s.config.AwaitsIntroductions = true
+			s.strikeAll(scenario)
+		})
+	}
+}
+
+func TestADrainingLeaderSavesThoughNobodyTakesOver(t *testing.T) {
+	simulateSeeds(t, 5, func(s *simulation) {
+		leader, others := s.beginFast(3)
+		for _, n := range others {
+			n.machineStuck = true
+		}
+		s.sleep(4 * time.Second)
+		s.setState(leader, format.NodeDraining)
+		s.sleep(time.Second)
+		s.mustSave(leader)
 		s.over = true
 	})
 }
