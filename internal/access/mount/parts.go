@@ -9,7 +9,7 @@ import (
 )
 
 // The kernel sends some appends in parts, and marks no last one. Another machine's append could follow any save. But the kernel
-// holds the inode's lock for a whole call, so a save that nobody waits for first takes that. See journal/an-append-landed-inside-a-writev.md.
+// holds the inode's lock for a whole call, so a save that nobody waits for first takes that. See journal/anothers-append-lands-inside-one-writev.md.
 
 // A callState says whether the call that made a node's last append may send more.
 type callState int

@@ -1,8 +1,6 @@
-#!/usr/bin/env bash
-# A126; a difference in docs/mount.md. Alice appends records of 300 bytes, each with one writev of 300 buffers, while "tail -f" has the log open there.
-# Bob's appends land inside them. Cause: the kernel cuts the call after 256 buffers, and saveSoon in internal/access/mount/append.go
-# saves each part at once if the file has a reader. CONTROL=1: 200 buffers.
-# Open bug: expected to fail.
+#!/bin/bash
+# Alice appends records with one writev of 300 buffers each, while a reader has the log open there. Bob's appends must not land inside them.
+# CONTROL=1: 200 buffers.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,7 +1,6 @@
-#!/usr/bin/env bash
-# A126. Alice opens a log with O_APPEND, extends it with fallocate, and appends. That erases what Bob has appended and closed meanwhile.
-# Cause: extend marks the draft as positioned, and merges in internal/access/mount/merge.go is false once it has any bytes. CONTROL=1: no fallocate.
-# Open bug: expected to fail.
+#!/bin/bash
+# Alice opens a log with O_APPEND, extends it with fallocate, and appends. What Bob has appended meanwhile must stay.
+# CONTROL=1: no fallocate.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice; mount_as bob

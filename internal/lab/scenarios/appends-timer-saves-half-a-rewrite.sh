@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A124, A135. Alice appends to a file and closes it. Within a quarter of a second she begins to rewrite it with O_TRUNC, and neither
-# closes nor syncs. Bob reads the unfinished half, and when her mount is killed, that half has replaced the confirmed contents.
-# Cause: close does not stop the append's timer, and saveLate in internal/access/mount/append.go saves whatever draft the node has by then.
+#!/bin/bash
+# A rewrite that begins just after an append must not show before its close, nor replace the file when the mount is killed.
 # CONTROL=1: she waits a second between the append and the rewrite.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice; ALICE=${PIDS##* }; mount_as bob

@@ -1,10 +1,7 @@
-#!/usr/bin/env bash
-# A122 (close fails if the file was not saved), A151. A program fills a file through a mapping, as linkers do, and the home's disk
-# has too little room. If any other program opens and closes the file before the writer does, the writer's close succeeds, and a
-# version with zeros for the refused pages replaces the good one. Nothing is logged. Cause: serveChangeBy in
-# internal/access/mount/fence.go only drops the pages of a refused write, and does not mark the draft or its handles. The kernel
-# reports the error to one close, whoever makes it. CONTROL=1: the home has room.
-# Open bug: expected to fail.
+#!/bin/bash
+# A program fills a file through a mapping, as linkers do, with too little room in the home, and another opens and closes it.
+# The writer's close must fail, or the whole file must be saved.
+# CONTROL=1: the home has room.
 . "$(dirname "$0")/lib.bash"; ROOM=40m; [ "$CONTROL" = 1 ] && ROOM=400m; . "$(dirname "$0")/cramped.bash"
 echo good >$D/out || exit 2
 python3 - $D/out <<'PY'

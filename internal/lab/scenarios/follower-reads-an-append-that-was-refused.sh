@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A3, A126, A127. Bob has a log open, and loses the right to write. His next append cannot be saved, but a follower on his mount reads it.
-# The append is dropped at close, and the follower then misses as many bytes of what Alice has appended.
-# Cause: beginSettledRead (file.go) and settleEnd (unsettled.go) in internal/access/mount ignore the failed save, and show the draft.
+#!/bin/bash
+# Bob has a log open, and loses the right to write. A follower on his mount must not read his next append, which cannot be saved.
 # CONTROL=1: Bob keeps his right.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 as alice mkdir /d || exit 2; mount_as alice; mount_as bob
 py <<'PY'

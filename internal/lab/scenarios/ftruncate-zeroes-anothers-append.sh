@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A126, A127, A144. Alice has a log open with O_APPEND. Bob appends and closes. A second later she makes the file longer with ftruncate.
-# Bob's confirmed line turns into zeros, though the new size cuts nothing off. No call fails. Default mounts, no fault.
-# Cause: newCut in internal/access/mount/merge.go notes the newest version in cut.of, but the draft is made from the older one that the node
-# shows. So the cut is not "overtaken", and replaces the newest. CONTROL=1: she calls fstat first, which lets the open file grow.
-# Open bug: expected to fail.
+#!/bin/bash
+# Alice has a log open with O_APPEND. Bob appends, and she then makes the file longer with ftruncate. His line must stay.
+# CONTROL=1: she calls fstat first, which lets the open file grow.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A126, A144. Two jobs on two machines open one log with O_TRUNC|O_APPEND. Only then does Alice append and fsync, and then Bob.
-# Bob's truncation, which was called before her append, erases it. No call fails. Default mounts, no fault.
-# Cause: countSave in internal/access/mount/merge.go counts no append in a draft that also has a truncation, so isCutOvertaken is false for Bob.
+#!/bin/bash
+# Two machines open one log with O_TRUNC|O_APPEND. Only then does Alice append, and then Bob. His truncation must not erase her line.
 # CONTROL=1: Alice opens without O_TRUNC.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

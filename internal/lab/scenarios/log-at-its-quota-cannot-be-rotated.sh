@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# B68, space.md ("Whoever is over one can still remove, shorten and rename files"). A daemon's log has filled its quota.
-# Neither rename nor truncate(2) then works on it: both give EDQUOT for as long as the daemon has it open, so it cannot be rotated.
-# Cause: Rename (internal/access/mount/names.go) and truncateByPath (attr.go) first save the unsaved appends, and return that
-# error. CONTROL=1: the daemon has closed its log.
-# Open bug: expected to fail.
+#!/bin/bash
+# A daemon's open log has filled its quota. It must be possible to rename it, and to empty it.
+# CONTROL=1: the daemon has closed its log.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice; Q=$T/alice/q; mkdir $Q && as alice quota set --bytes 100000 /q >/dev/null || exit 2

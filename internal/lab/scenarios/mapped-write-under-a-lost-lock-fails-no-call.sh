@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A122, A133, A140. Alice locks a file and writes through a shared mapping. Her mount is paused, and Bob takes the lock. Her write is rightly
-# dropped, but her unlock succeeds, and so does her close: the EIO goes to another program's close, which has only read the file.
-# Cause: serveChangeBy in internal/access/mount/fence.go refuses the pages before any draft or handle knows of them, so only the kernel's
-# one-time error flag is left. CONTROL=1: she writes with pwrite, and is told.
-# Open bug: expected to fail.
+#!/bin/bash
+# Alice locks a file and writes through a mapping. Her mount is paused, and Bob takes the lock. Her unlock or her close must fail.
+# CONTROL=1: she writes with pwrite.
 . "$(dirname "$0")/two.bash"
 mount_as alice; ALICE=${PIDS##* }; mount_as bob
 py $ALICE <<'PY'

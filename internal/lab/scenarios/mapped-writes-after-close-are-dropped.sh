@@ -1,8 +1,6 @@
-#!/usr/bin/env bash
-# A122; a difference in docs/mount.md. Bob maps a file, closes it, and writes through the mapping. He cannot save for a moment, as a rule is
-# changed and changed back. The save after munmap fails, and his bytes are kept nowhere, though a later fsync of the file succeeds.
-# Cause: Release in internal/access/mount/file.go only logs the failure, and rest discards the draft. CONTROL=1: the rule stays.
-# Open bug: expected to fail.
+#!/bin/bash
+# Bob maps a file, closes it, and writes through the mapping while he may not save. A later fsync must fail, or the bytes must be kept.
+# CONTROL=1: the rule stays.
 . "$(dirname "$0")/two.bash"
 as alice mkdir /d || exit 2; mount_as bob
 py <<'PY'

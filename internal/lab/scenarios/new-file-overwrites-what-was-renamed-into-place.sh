@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A144. Alice creates a file with O_TRUNC and writes it. Later Bob, under "flock lock", writes a temporary file and renames it to that name.
-# Alice's late close erases his file and succeeds. On a disk his file stays, and by the table in docs/mount.md her close fails with EIO.
-# Cause: findFencedWrite in internal/access/mount/merge.go counts a rename only if cut.of has the newest ID, and a new file's cut has none.
+#!/bin/bash
+# Alice creates a file and writes it. Bob, under a lock, then renames another file to that name. Her late close must not erase his file.
 # CONTROL=1: the file exists before Alice opens it.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A124. A logger on Alice's mount has a file open with O_APPEND, and has seen it grow. A reader there then opens the file, which never grows
-# again. Bob rewrites it. The reader gets the start of one version and the end of the other, with no error.
-# Cause: isFollowedLog in internal/access/mount/append.go is false while the node has a writer, so rank (lookup.go) gives the new descriptor
-# a node that moves to every version. CONTROL=1: the logger has closed the file before the reader opens it.
-# Open bug: expected to fail.
+#!/bin/bash
+# A logger on Alice's mount has seen its file grow. A reader there then opens it, and Bob rewrites it. The reader must get one version.
+# CONTROL=1: the logger has closed the file before the reader opens it.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

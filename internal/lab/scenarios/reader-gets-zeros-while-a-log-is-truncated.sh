@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A3, A125. Bob appends to a log. On Alice's mount one program truncates it now and then, as logrotate's copytruncate does, and others read it.
-# Some reads succeed with zeros, which the file never held. docs/mount.md allows EIO for a file that shrinks, but no wrong bytes.
-# Cause: during a truncation the kernel ignores a short read and pads the page. checkPadding in internal/access/mount/shrink.go guards against
-# that only if another machine's version has shortened the file. CONTROL=1: the file gets a chmod instead.
-# Open bug: expected to fail.
+#!/bin/bash
+# Bob appends to a log, while one program on Alice's mount truncates it now and then, and others read it. No read may return zeros.
+# CONTROL=1: the file gets a chmod instead.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

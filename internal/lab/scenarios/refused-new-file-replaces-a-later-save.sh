@@ -1,10 +1,6 @@
-#!/usr/bin/env bash
-# A122, A125 (descriptors never undo each other's writes). A job has half written a new file when a quota refuses its save,
-# unknown to it: the close was that of a child process. Room is made, and a second job writes the file whole, with fsync and
-# close confirmed. Then the first job is killed, and its earlier half replaces the confirmed file. Cause: refuse in
-# internal/access/mount/save.go takes the name from the new file's node but keeps its draft. It has no ID, so saveSiblings does
-# not drop it, and its close joins the second file as a rival's (rival.go). CONTROL=1: no quota.
-# Open bug: expected to fail.
+#!/bin/bash
+# A quota refuses a job's half-written new file, unknown to it. A second job saves the file whole. When the first is killed, the whole file must stay.
+# CONTROL=1: no quota.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice; Q=$T/alice/q; mkdir $Q || exit 2

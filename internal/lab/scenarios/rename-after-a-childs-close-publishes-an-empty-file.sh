@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A125 and mount.md (a rename saves the file first). A program writes a temporary file, runs a child process, renames the file
-# into place and closes it. At a quota the rename should fail. But the child's close has already been refused, so the rename
-# succeeds and puts an empty file in place of the good one. Cause: refuse in internal/access/mount/save.go detaches the node, so
-# Rename (names.go) flushes a second node that has no draft, and does not look at its siblings. CONTROL=1: no child process.
-# Open bug: expected to fail.
+#!/bin/bash
+# A program writes a temporary file, runs a child, renames the file into place and closes it. At a quota the good file must stay.
+# CONTROL=1: no child process.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice; Q=$T/alice/q; mkdir $Q && echo good >$Q/file && as alice quota set --bytes 100000 /q >/dev/null || exit 2

@@ -1,8 +1,6 @@
-#!/usr/bin/env bash
-# A5, A124. A program writes a temporary file, renames it over a good one, and then closes it. Between the write and the rename, a lock on that mount is
-# lost and released, which drops the write. The rename still succeeds, so the good file is replaced by an empty one before the program hears anything.
-# Cause: Rename in internal/access/mount/names.go saves the draft first, but does not look at n.dropped. CONTROL=1: the lock is not lost.
-# Open bug: expected to fail.
+#!/bin/bash
+# A lost lock drops the writes to a temporary file, which its program then renames over a good one. The good file must stay.
+# CONTROL=1: the lock is not lost.
 . "$(dirname "$0")/two.bash"
 mount_as alice; ALICE=${PIDS##* }; mount_as bob
 py $ALICE <<'PY'

@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A125 (programs on one mount share a file as on a local disk). One program rewrites a file while others append to it. With no
-# other machine and no fault, some writes of the first fail with ESTALE. Cause: the kernel sets its size to 0 when an open with
-# O_TRUNC returns, even if an append came meanwhile. noteMovedAppend in internal/access/mount/size.go takes the next append's
-# offset for a sign of another machine's, and records a former end, at which checkPlace refuses writes. CONTROL=1: nobody appends.
-# Open bug: expected to fail.
+#!/bin/bash
+# On a lone mount, one program rewrites a file while others append to it. No write may fail.
+# CONTROL=1: nobody appends.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice; mkdir $T/alice/d && : >$T/alice/d/log || exit 2

@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A144, A140, A19. Bob counts in a file's first bytes, under flock and with fsync. Alice only makes the file longer, with truncate(2).
-# Bob's confirmed writes are undone, and no call fails. Default mounts, no fault.
-# Cause: a truncation by path has cut.stands, so after a lost race reconsider in internal/access/mount/merge.go sets replaces,
-# and the older version's bytes are saved over the newer one. CONTROL=1: Alice sets the file's times instead.
-# Open bug: expected to fail.
+#!/bin/bash
+# Bob counts in a file's first bytes, under flock and with fsync, while Alice makes it longer with truncate(2). None of his writes may be undone.
+# CONTROL=1: Alice sets the file's times instead.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A124, A144. Alice is writing a new file. Bob creates it too, with O_TRUNC, and then appends a line. After her close the file holds her text and
-# then all of his, though only his last line was an append. No call fails.
-# Cause: wasOnlyAppendedTo in internal/access/mount/merge.go takes anything that follows an empty file for appends, once one is counted.
+#!/bin/bash
+# Alice is writing a new file. Bob creates it too, and then appends a line. The file must not end up with both of their texts.
 # CONTROL=1: Bob does not append.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,8 +1,6 @@
-#!/usr/bin/env bash
-# A140; a limit in docs/known-issues.md. A process takes a lock, has its worker add 1 to a counter in a file that the worker keeps open, and unlocks.
-# Bob takes the lock, reads the old value, and adds 10. The worker's late close replaces that. No call fails.
-# Cause: guards in internal/access/mount/fence.go takes only the drafts of the lock's own process. CONTROL=1: the worker is a thread.
-# Open bug: expected to fail.
+#!/bin/bash
+# A process takes a lock, has its child add 1 to a counter in a file that stays open, and unlocks. Bob adds 10 under the lock. Both must count.
+# CONTROL=1: the worker is a thread.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

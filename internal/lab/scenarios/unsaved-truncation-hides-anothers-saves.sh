@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A122, A128. A program on Alice's mount has opened a log with O_TRUNC, and has written nothing. Bob appends, closes, and saves a marker.
-# Alice sees the marker, but new opens of the log find it empty for as long as that program runs, though Bob's line is the file's contents and stays so.
-# Cause: lookupSaved (lookup.go) and pinNewest (fresh.go) in internal/access/mount keep a node that has a draft at its old version, unless it holds only appends.
+#!/bin/bash
+# A program on Alice's mount has opened a log with O_TRUNC, and has written nothing. New opens there must see what Bob appends.
 # CONTROL=1: the program has called fsync after its open.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

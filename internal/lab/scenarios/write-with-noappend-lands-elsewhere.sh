@@ -1,8 +1,6 @@
-#!/usr/bin/env bash
-# A152. Through an O_APPEND descriptor, Alice writes with RWF_NOAPPEND inside what Bob has appended. The call succeeds, but its bytes go to the end.
-# docs/mount.md allows that only at an offset where the file has ended, which this is not.
-# Cause: isAppend in internal/access/mount/size.go accepts all offsets between two sizes. CONTROL=1: she writes inside her own first bytes.
-# Open bug: expected to fail.
+#!/bin/bash
+# Through an O_APPEND descriptor, Alice writes with RWF_NOAPPEND inside what Bob has appended. The bytes must land there, or the call must fail.
+# CONTROL=1: she writes inside her own first bytes.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,9 +1,6 @@
-#!/usr/bin/env bash
-# A140, A152. Alice opens a file with O_TRUNC and writes nothing. Bob saves it, so his version stays. She locks the file, reads his text, and adds
-# a line after it. His text turns into zeros, and no call fails. The result is neither one's version. An fsync in place of the lock does the same.
-# Cause: resumeCut in internal/access/mount/merge.go truncates again at the next write, whatever its offset, and forgetOvertaking (file.go)
-# keeps the cut across a lock unless the other save was counted. CONTROL=1: Bob locks the file for his save.
-# Open bug: expected to fail.
+#!/bin/bash
+# Alice opens a file with O_TRUNC and writes nothing. Bob saves it. She locks it, reads his text, and adds a line. His text must stay.
+# CONTROL=1: Bob locks the file for his save.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,0 +1,11 @@
+# An ftruncate zeroed another machine's append
+
+Date: 2027-01-09. Status: fixed.
+
+**How it showed.** An independent test of the mount found it. An appender's `ftruncate` to a larger size turned another machine's earlier append into zeros.
+
+**Cause.** The truncation noted the newest version, but its draft was made from the older one that the descriptor had, and replaced the newest.
+
+**Fix.** As for [a truncation by path](truncate-by-path-undoes-locked-writes.md). Reading that code showed a second mistake: an append that came after such an `ftruncate` was kept twice, in its place and at the new end. `keepAppends` now keeps it once.
+
+**Test.** The scenario `ftruncate-zeroes-anothers-append`.
