@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount"
 	"forkguard.dev/forkguard/internal/access/transfer"
 )
 
@@ -304,11 +305,14 @@ func (a *app) applyRemoval(cmd *cobra.Command, removed []string, changes ...clie
 		if err := checkSlashes(ctx, c, removed...); err != nil {
 			return err
 		}
-		if mount := a.mounted.Load(); mount != nil {
-			if err := (*mount).CheckEarlier(ctx); err != nil {
+		if host := a.mounted.Load(); host != nil {
+			if err := (*host).CheckEarlier(ctx); err != nil {
 				return fmt.Errorf("nothing is removed or moved, as the mount could not save earlier changes (%v): "+
 					"see forkguard status, and then run sync on the mounted folder", err)
 			}
+		} else if err := mount.Unreported(a.home); err != nil {
+			return fmt.Errorf("nothing is removed or moved, as a mount could not save earlier changes (%v): "+
+				"deal with what is kept there, and then remove that folder", err)
 		}
 		return c.ApplyInParts(ctx, changes...)
 	})

@@ -145,7 +145,7 @@ func (a *app) afterDeferred(do job) job {
 			if err := mount.SaveDeferred(ctx, c, a.home, slog.New(warnings{a})); err != nil {
 				return err
 			}
-			return do(ctx, c)
+			return do(mount.FencedByEarlierMounts(ctx, a.home), c)
 		}
 		err := (*host).Drain(ctx)
 		if err != nil && ctx.Err() != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount"
 )
 
 func init() { register(groupHistory, newSnapshot) }
@@ -68,8 +69,8 @@ func newSnapshot(a *app) *cobra.Command {
 
 // confirmLocks fails while a mount on this home has lost a lock.
 func (a *app) confirmLocks(ctx context.Context) error {
-	if mount := a.mounted.Load(); mount != nil {
-		return (*mount).ConfirmLocks(ctx)
+	if host := a.mounted.Load(); host != nil {
+		return (*host).ConfirmLocks(ctx)
 	}
-	return nil
+	return mount.CheckEarlierLocks(a.home)
 }

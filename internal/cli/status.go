@@ -51,10 +51,12 @@ func newStatus(a *app) *cobra.Command {
 				if mount.HasDeferred(home) {
 					fields = append(fields, field{"deferred_changes", "waiting to be saved"})
 				}
+				lost := mount.EarlierLocks(home)
 				if host := a.mounted.Load(); host != nil {
-					if lost := (*host).LostLocks(); len(lost) > 0 {
-						fields = append(fields, field{"lost_locks", strings.Join(lost, "; ")})
-					}
+					lost = append(lost, (*host).LostLocks()...)
+				}
+				if len(lost) > 0 {
+					fields = append(fields, field{"lost_locks", strings.Join(lost, "; ")})
 				}
 				if s.Alarm == nil {
 					fields = append(fields, a.forkCheck(c)...)

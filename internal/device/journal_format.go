@@ -19,7 +19,7 @@ import (
 const (
 	journalFile    = "journal"
 	policyPrefix   = "policy-"
-	journalVersion = 8 // earlier ones are still read: 1 had no markers and no sync marks, and entry.Code shows how the others differ
+	journalVersion = 9 // earlier ones are still read: 1 had no markers and no sync marks, and entry.Code shows how the others differ
 	journalSlack   = 512 << 10
 )
 
@@ -44,6 +44,8 @@ type journalEntry struct {
 	Rise   *vectorRise // takes the place of Vector in all but a file's first entry
 
 	Amendments []format.Amendment // that neither the policy's file nor an earlier entry has
+
+	Tagged taggedUpdate
 }
 
 // A vectorRise leads from the last entry's vector to that of a later head.
@@ -119,6 +121,9 @@ func (e *journalEntry) Code(c *codec.Coder) {
 	if e.Version >= 7 {
 		e.Window.Code(c)
 		codec.Option(c, &e.Rise)
+	}
+	if e.Version >= 9 {
+		e.Tagged.Code(c)
 	}
 }
 

@@ -41,6 +41,7 @@ type replay struct {
 	memory    *verify.DurableState
 	unsettled []*wire.Request
 	version   uint8
+	tagged    taggedUpdate
 
 	amendments []format.Amendment
 
@@ -178,6 +179,7 @@ func (r *replay) apply(e *journalEntry) (err error) {
 	m := r.memory
 	m.Progress = e.Progress
 	m.Copied = e.Copied
+	r.tagged = e.Tagged
 	r.amendments = append(r.amendments, e.Amendments...)
 	m.OthersRenamed = e.OthersRenamed
 	if e.Version < 5 { // it did not keep track

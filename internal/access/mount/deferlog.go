@@ -4,6 +4,7 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -13,7 +14,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -44,15 +47,25 @@ type logEntry struct {
 	Before []entry
 	After  entry
 	Data   []byte
+	// A log of an earlier release lacks all that follow.
+	Leases    []uint64
+	Processes []uint32
+	Appended  int64
+	File      uint64 // the inode number of the log, which a copy of the home does not share
+	// These are those of the update that is about to be signed, and of the one before it.
+	Tag, LastTag client.Tag
 }
 
 func entryFor(serial uint64, r *record) *logEntry {
-	return &logEntry{logDeferred, []uint64{serial}, r.action, r.paths, r.dirs, r.before, r.after, r.data}
+	return &logEntry{
+		Kind: logDeferred, Serials: []uint64{serial}, Action: r.action, Paths: r.paths, Dirs: r.dirs,
+		Before: r.before, After: r.after, Data: r.data, Leases: r.under, Processes: r.processes, Appended: r.appended,
+	}
 }
 
 func (e *logEntry) isComplete() bool {
 	hasPaths := len(e.Paths) > 0 && len(e.Dirs) == len(e.Paths) && len(e.Before) == len(e.Paths)
-	return len(e.Serials) > 0 && (hasPaths || e.Kind != logDeferred)
+	return len(e.Serials) > 0 && e.Appended <= int64(len(e.Data)) && (hasPaths || e.Kind != logDeferred)
 }
 
 func entryAbout(kind uint8, tickets []*ticket) *logEntry {
@@ -65,8 +78,9 @@ func entryAbout(kind uint8, tickets []*ticket) *logEntry {
 
 // A deferLog is written under queue.mu. A nil one keeps nothing.
 type deferLog struct {
-	file *os.File
-	size int64
+	file  *os.File
+	inode uint64
+	size  int64
 	framer
 }
 
@@ -103,6 +117,8 @@ type backlog struct {
 	tickets []*ticket
 	inDoubt []*ticket // the first of them, if their update may have been signed
 	damaged []byte    // what could not be read
+
+	tag, lastTag client.Tag // of that update, and of the one before it
 }
 
 // openLog opens the log of a home, or makes an empty one.
@@ -122,15 +138,16 @@ func openLog(home string) (*deferLog, backlog, error) {
 	if err == nil && !known {
 		err = fmt.Errorf("%s is damaged, or from a newer program", name)
 	}
-	if err != nil {
+	var info syscall.Stat_t
+	if err := cmp.Or(err, syscall.Stat(name, &info)); err != nil {
 		return nil, backlog{}, errors.Join(err, file.Close())
 	}
-	left := readFrames(frames)
-	return &deferLog{file: file, size: int64(len(all) - len(left.damaged))}, left, nil
+	left := readFrames(frames, info.Ino)
+	return &deferLog{file: file, inode: info.Ino, size: int64(len(all) - len(left.damaged))}, left, nil
 }
 
 // readFrames takes a frame that is cut short for damage too, as its length may be what is wrong.
-func readFrames(frames []byte) (left backlog) {
+func readFrames(frames []byte, inode uint64) (left backlog) {
 	for len(frames) >= frameHeader {
 		end := frameHeader + int64(binary.BigEndian.Uint32(frames))
 		if end > int64(len(frames)) {
@@ -141,6 +158,9 @@ func readFrames(frames []byte) (left backlog) {
 		intact := crc32.Checksum(payload, castagnoli) == binary.BigEndian.Uint32(frames[4:])
 		if !intact || gob.NewDecoder(bytes.NewReader(payload)).Decode(&e) != nil || !e.isComplete() {
 			break
+		}
+		if e.File != inode {
+			e.Appended = 0 // The original of this home may have saved it, and only a condition keeps it from arriving twice.
 		}
 		left.note(&e)
 		frames = frames[end:]
@@ -153,11 +173,12 @@ func (b *backlog) note(e *logEntry) {
 	named := func(t *ticket) bool { return slices.Contains(e.Serials, t.serial) }
 	switch e.Kind {
 	case logDeferred:
-		r := record{e.Action, e.Paths, e.Dirs, e.Before, e.After, e.Data}
+		r := record{e.Action, e.Paths, e.Dirs, e.Before, e.After, e.Data, e.Appended, e.Leases, e.Processes}
 		b.tickets = append(b.tickets, &ticket{serial: e.Serials[0], record: r, unleased: true})
 	case logSending:
 		b.tickets = slices.DeleteFunc(b.tickets, func(t *ticket) bool { return t.serial < e.Serials[0] })
 		b.inDoubt = slices.DeleteFunc(slices.Clone(b.tickets), func(t *ticket) bool { return !named(t) })
+		b.tag, b.lastTag = e.Tag, e.LastTag
 	case logSettled:
 		b.tickets = slices.DeleteFunc(b.tickets, named)
 		b.inDoubt = slices.DeleteFunc(b.inDoubt, named)
@@ -169,6 +190,7 @@ func (l *deferLog) append(e *logEntry) error {
 	if l == nil {
 		return nil
 	}
+	e.File = l.inode
 	frame, err := l.frame(e)
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ func (f *fileSystem) learn(n *node, found *client.Info, began uint64) {
 		n.noteSize(found.Size)
 		n.file = nil
 	}
-	id := cmp.Or(found.ID, n.info.ID) // The overlay does not learn the IDs of new entries.
+	id := cmp.Or(found.ID, n.info.ID) // The read may be from before a deferred creation was saved.
 	n.info = *found
 	n.info.ID = id
 	n.checked = time.Now()

@@ -58,6 +58,7 @@ func (f *fileSystem) takeName(n *node, name alias) {
 	n.dropName(name.dir, name.name)
 	for _, member := range append(f.siblings(n), n) {
 		member.forgetAskersOf(name)
+		member.lostName = f.next()
 	}
 	name.dir.renamed = f.next()
 }
@@ -122,7 +123,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 			return err
 		}
 		// A link puts a file into place as a rename does.
-		if err := f.queue.checkEarlier(ctx); err != nil {
+		if err := f.checkEarlier(ctx); err != nil {
 			return err
 		}
 		return n.with(ctx, func() error {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -45,6 +46,9 @@ type fileLock struct {
 	inUse *semaphore.Weighted
 
 	forfeited atomic.Bool // it counts as lost, though shared is not: see forfeitDatabase
+
+	storing sync.Mutex // guards stored, and is taken before fileSystem.mu
+	stored  bool       // the home has a file for it: see holders.go
 
 	ranges  []client.Range // they stay when the lock is lost, until its owner lets go
 	local   bool           // the file was removed before this was taken, so shared holds nothing
@@ -275,7 +279,7 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 			f.shareDraft(ctx, open)
 		}
 	}
-	err = cmp.Or(f.showNewestToAll(ctx, n), f.showNewestWAL(ctx, l, r))
+	err = cmp.Or(f.storeHolding(l), f.showNewestToAll(ctx, n), f.showNewestWAL(ctx, l, r))
 	if err != nil && !wasHeld {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -711,6 +715,7 @@ func (e unsavedAtUnlock) Unwrap() error { return e.error }
 
 // release gives up ranges, and so ends an unlock that has been counted in l.unlocks.
 func (f *fileSystem) release(l *fileLock, ranges []client.Range) error {
+	defer f.dropHolding(l)
 	err := l.inUse.Acquire(f.life, wholeGate)
 	if err == nil {
 		defer l.inUse.Release(wholeGate)

@@ -55,7 +55,7 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 	}
 	n, err := f.lookup(ctx, kernel.Thread(who.Pid), dir, name)
 	if n == nil && err == nil {
-		err = f.queue.explainMiss(path.Join(f.pathOf(dir), name))
+		err = f.losses.explainMiss(path.Join(f.pathOf(dir), name))
 	}
 	if n == nil {
 		return nil, err
@@ -155,8 +155,8 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 		}
 		return nil, nil
 	}
-	if found.info.ID == 0 && !same && dir.renamed > found.began {
-		return nil, errOvertaken // Nothing could follow an entry that has left this name with no ID.
+	if found.info.ID == 0 && !same && max(dir.renamed, f.identified) > found.began {
+		return nil, errOvertaken // A node for it might never learn its ID, and could then not follow it.
 	}
 	if same {
 		f.noteSeen(named, found.path, found.info)
@@ -195,7 +195,7 @@ func (f *fileSystem) readName(ctx context.Context, found *finding) (err error) {
 	found.info, found.path, err = f.readIn(ctx, f.source, found.dir, found.name, fetch)
 	if err == nil && found.fromView && needsConfirming(found.info) {
 		shown := found.info
-		found.info, found.path, err = f.readIn(ctx, f.planned, found.dir, found.name, fetch)
+		found.info, found.path, err = f.readIn(ctx, f.planned, found.dir, found.name, false)
 		found.fromView = shown != nil // A file that leaves this name before it is opened is not followed either.
 		f.expireIfChanged(shown, found.info)
 	}
@@ -234,7 +234,7 @@ func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err e
 	found.isRetry = f.retries.expects(found, slices.ContainsFunc(nodes, (*node).isOpen))
 	var bestRank int
 	for _, n := range nodes {
-		if n.changed > found.began && n.draft == nil {
+		if n.changed > found.began && n.draft == nil || n.lostName > found.began {
 			return nil, errOvertaken
 		}
 		if rank := f.rank(n, found); rank > bestRank {

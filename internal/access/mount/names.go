@@ -362,7 +362,7 @@ func (f *fileSystem) move(ctx context.Context, r *renaming, now time.Time) (epoc
 
 // conclude saves a removal or a rename, unless deferred work before it has failed.
 func (f *fileSystem) conclude(ctx context.Context, u update) (outcome, error) {
-	if err := f.queue.checkEarlier(ctx); err != nil {
+	if err := f.checkEarlier(ctx); err != nil {
 		return outcome{}, err
 	}
 	return f.change(ctx, u)

@@ -102,7 +102,8 @@ type place struct {
 	seen     client.Sighting  // from where it is followed
 	fromView bool             // its last lookup was answered by a stale view
 	askers   []asker          // see asker.go
-	renamed  uint64           // of a directory: the serial at which this mount last took away one of its names
+	lostName uint64           // the serial at which this mount last took a name from it
+	renamed  uint64           // of a directory: the same for any of its entries
 	knownAs  []alias          // its keys in kernelNames
 	stranded bool             // the kernel keeps it under a name that it has lost: see cover.go
 	withheld bool             // no further lookup gets it until it has been opened: see retry.go

@@ -141,3 +141,17 @@ func TestAWriterThatAStaleViewMisleadsChangesNothingAndGetsInOnceThatEnds(t *tes
 		wantFile(t, other+c.file, "old+new")
 	}
 }
+
+func TestADirectoryThatAStaleViewHasGivenIsNotChangedUnderItsNewName(t *testing.T) {
+	stale, other := staleAfter(t, `mkdir -m 755 d`)
+	lstat(t, stale+"/d")
+	run(t, other, `mv d e; mkdir d`)
+	dir := open(t, stale+"/d", os.O_RDONLY)
+	lstat(t, stale+"/e")
+	if err := dir.Chmod(0o700); err != nil {
+		wantErr(t, err, syscall.ESTALE)
+	}
+	if mode := run(t, other, `stat -c %a e`); mode != "755" {
+		t.Fatalf("the renamed directory has the mode %s", mode)
+	}
+}

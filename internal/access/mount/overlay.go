@@ -16,6 +16,33 @@ type overlay struct {
 	entries map[string]map[string]overlaid // by directory and name
 	newDirs map[string]*ticket             // whose making is queued, so entries has all that they hold
 	files   map[[32]byte]*ticket           // by Tree, since the servers may not have their bytes yet
+	// ids has those of the entries that have lately been saved, by their inode numbers. A change
+	// that was planned before that has an effect with no ID.
+	ids map[uint64]uint64
+}
+
+// identified returns an effect's entry, with its ID if that is known by now.
+func (o *overlay) identified(info *client.Info) *client.Info {
+	if info == nil || info.ID != 0 {
+		return info
+	}
+	known := *info
+	known.ID = o.ids[inode(info)]
+	return &known
+}
+
+// noteIDs comes when some changes have been saved, before any node learns its ID from them.
+func (q *queue) noteIDs(batch []*ticket) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.overlay.ids == nil {
+		q.overlay.ids = map[uint64]uint64{}
+	}
+	for _, t := range batch {
+		if t.made != nil {
+			q.overlay.ids[t.after.Inode] = t.id
+		}
+	}
 }
 
 // An effect is what a change leaves at a path: an entry, or nothing if info is nil.
@@ -80,7 +107,7 @@ func (o *overlay) find(at string) (info client.Info, known bool, err error) {
 	dir := path.Dir(at)
 	entry, known := o.entries[dir][path.Base(at)]
 	if entry.info != nil {
-		return *entry.info, true, nil
+		return *o.identified(entry.info), true, nil
 	}
 	parent, parentKnown := o.entries[path.Dir(dir)][path.Base(dir)]
 	if parentKnown && (parent.info == nil || !parent.info.IsDir()) {

@@ -5,11 +5,14 @@ package mount
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -17,6 +20,7 @@ import (
 
 // A deferred change rests on a lease. If that is lost, or the mount dies, the change is
 // sent again on condition that its paths still hold what they held when it was made.
+// An append needs only its file, and goes to the end of the newest version.
 // See journal/a-log-for-deferred-changes.md.
 
 // A record describes a deferred change so that it can be made again, by another process too.
@@ -27,6 +31,15 @@ type record struct {
 	before []entry  // what each path held
 	after  entry    // what the last path holds afterwards
 	data   []byte   // the bytes of a write
+	// appended is how many of those came with O_APPEND, if that is all that the write has done.
+	appended  int64
+	under     []uint64 // the numbers of its leases
+	processes []uint32 // that made it
+}
+
+// sharesLease reports whether two changes may have been made under one lease. An earlier release did not log those.
+func (r *record) sharesLease(other *record) bool {
+	return len(r.under) == 0 || slices.ContainsFunc(r.under, func(lease uint64) bool { return slices.Contains(other.under, lease) })
 }
 
 // An entry is what a path holds. The zero value is nothing. The log has its fields by name.
@@ -126,6 +139,7 @@ type batchUpdate struct {
 	firsts  []int           // of each ticket's own changes
 	changed map[string]bool // the paths that those name
 	checked map[string]bool // the directories that have a condition
+	rival   uint64          // the inode number of the file that an append goes to instead of creating one, or 0
 }
 
 func newBatchUpdate(ctx context.Context, c *client.Client, batch []*ticket) (*batchUpdate, error) {
@@ -134,13 +148,12 @@ func newBatchUpdate(ctx context.Context, c *client.Client, batch []*ticket) (*ba
 		own := t.changes
 		if t.unleased {
 			var err error
-			if own, err = t.remake(ctx, c); err != nil {
-				return nil, err
+			own, err = u.remake(ctx, &t.record)
+			if errors.Is(err, client.ErrConflict) && t.appended > 0 && len(batch) == 1 {
+				own, err = u.appendAgain(ctx, &t.record)
 			}
-			for i := range t.paths {
-				if err := u.require(ctx, &t.record, i); err != nil {
-					return nil, err
-				}
+			if err != nil {
+				return nil, err
 			}
 		}
 		u.firsts = append(u.firsts, len(u.changes))
@@ -150,6 +163,59 @@ func newBatchUpdate(ctx context.Context, c *client.Client, batch []*ticket) (*ba
 		}
 	}
 	return u, nil
+}
+
+// remake returns the changes that r describes, and makes the update conditional on their paths.
+func (u *batchUpdate) remake(ctx context.Context, r *record) ([]client.Change, error) {
+	for i := range r.paths {
+		if err := u.require(ctx, r, i); err != nil {
+			return nil, err
+		}
+	}
+	return r.remake(ctx, u.client)
+}
+
+// appendAgain returns the change that puts r's appended bytes after what another machine has saved in the same file.
+// If r has created the file, that is whichever has its name in the same directory.
+func (u *batchUpdate) appendAgain(ctx context.Context, r *record) ([]client.Change, error) {
+	c, at := u.client, r.paths[0]
+	dir, found, err := statApart(ctx, fresh{c}, at, true)
+	if err != nil {
+		return nil, err
+	}
+	isSameFile := inode(&found) == r.before[0].Inode
+	isRival := !r.before[0].exists() && inode(&dir) == r.dirs[0]
+	if !isSameFile && !isRival || fileType(&found) != syscall.S_IFREG || found.Mode&(fs.ModeSetuid|fs.ModeSetgid) != 0 {
+		return nil, &client.Error{Op: "save", Path: at, Err: client.ErrConflict}
+	}
+	if isRival {
+		u.rival = inode(&found)
+	}
+	added := client.Extent{Start: found.Size, End: found.Size + r.appended}
+	newest := c.OpenInfo(found)
+	content, err := newest.Rewrite(ctx, at, client.Edit{
+		Size: added.End, Kept: added.Start, Written: []client.Extent{added},
+		Bytes: longerFile{ctx, newest, r.data[int64(len(r.data))-r.appended:]},
+	})
+	counts, _ := (&draft{appendedBytes: r.appended}).countSave(&found, false)
+	attr := client.Attr{Xattrs: xattrEdits{savesXattr: counts}.applyTo(found.Xattrs)}
+	return []client.Change{client.Write(at, content, attr).FromZone(r.after.Zone).IfVersion(found.Version)}, err
+}
+
+// A longerFile reads a saved version with some bytes after it.
+type longerFile struct {
+	ctx   context.Context
+	saved *client.File
+	added []byte
+}
+
+func (f longerFile) ReadAt(p []byte, off int64) (int, error) {
+	size, err := f.saved.ReadAt(f.ctx, p, off)
+	if err != io.EOF {
+		return size, err
+	}
+	more, err := bytes.NewReader(f.added).ReadAt(p[size:], off+int64(size)-f.saved.Info().Size)
+	return size + more, err
 }
 
 // require makes the update conditional on one of a record's paths, and its directory, being as they
@@ -171,17 +237,19 @@ func (u *batchUpdate) require(ctx context.Context, r *record, i int) error {
 	if u.changed[at] {
 		return nil
 	}
-	if !r.before[i].exists() {
-		u.changes = append(u.changes, client.Check(at).IfAbsent())
-		return nil
+	check := client.Check(at).IfAbsent()
+	if r.before[i].exists() || r.appended > 0 {
+		found, err := infoAt(ctx, fresh{u.client}, at)
+		if err != nil {
+			return err
+		}
+		if now := newEntry(found); !now.is(&r.before[i]) {
+			return conflict
+		}
+		if found != nil {
+			check = client.Check(at).IfVersion(found.Version)
+		}
 	}
-	found, err := infoAt(ctx, fresh{u.client}, at)
-	if err != nil {
-		return err
-	}
-	if now := newEntry(found); !now.is(&r.before[i]) {
-		return conflict
-	}
-	u.changes = append(u.changes, client.Check(at).IfVersion(found.Version))
+	u.changes = append(u.changes, check)
 	return nil
 }

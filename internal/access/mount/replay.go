@@ -60,7 +60,7 @@ func replay(ctx context.Context, q *queue) error {
 	if err := log.cutAt(log.size); err != nil {
 		return err
 	}
-	applied, err := wasApplied(client.SettleFirst(ctx), q.client, left.inDoubt)
+	applied, err := left.wasApplied(ctx, q.client)
 	if err != nil {
 		return err
 	}
@@ -86,17 +86,45 @@ func (q *queue) keepDamaged(part []byte) error {
 	if len(part) == 0 {
 		return nil
 	}
-	dir, err := keepUnsaved(q.home, "the log of deferred changes was damaged or cut short, and any later changes are lost. What is left of them is in the file \"log\"", nil)
+	const report = "the log of deferred changes was damaged or cut short, and any later changes are lost. What is left of them is in the file \"log\""
+	dir, err := keepUnsaved(q.home, report, nil)
 	if err != nil {
+		return err
+	}
+	anywhere := newTicket(actionWrite, "/")
+	if err := storeLoss(&lossError{report: report, folder: dir}, []*ticket{anywhere}); err != nil {
 		return err
 	}
 	q.log.Warn("some deferred changes could not be read", "kept in", dir)
 	return durable.WriteFile(filepath.Join(dir, "log"), part)
 }
 
-// wasApplied reports whether the update of some tickets is in the history. It applied whole or not at all, so one
-// path tells. If that is not found, the changes may be sent again, as their conditions let none apply twice.
-func wasApplied(ctx context.Context, c *client.Client, batch []*ticket) (bool, error) {
+// wasApplied reports whether the update that is in doubt is in the history. The device's journal tells, unless
+// the log is from an earlier release, or the journal has been replaced since, as by a recovery.
+func (b *backlog) wasApplied(ctx context.Context, c *client.Client) (bool, error) {
+	if len(b.inDoubt) == 0 {
+		return false, nil
+	}
+	last, applied, err := c.LastTagOutcome(ctx)
+	switch {
+	case err != nil:
+		return false, err
+	case last != 0 && last == b.tag:
+		return applied, nil
+	case last != 0 && last == b.lastTag: // It was never signed.
+		return false, nil
+	}
+	if b.tag == 0 || last != b.lastTag {
+		for _, t := range b.inDoubt {
+			t.appended = 0 // Only a condition keeps it from arriving twice.
+		}
+	}
+	return showsInHistory(client.SettleFirst(ctx), c, b.inDoubt)
+}
+
+// showsInHistory looks for the update of some tickets. It applied whole or not at all, so one
+// path tells. If that is not found, the changes may be sent again under their conditions.
+func showsInHistory(ctx context.Context, c *client.Client, batch []*ticket) (bool, error) {
 	first, last := map[string]entry{}, map[string]entry{}
 	for _, t := range batch {
 		for i, at := range t.paths {

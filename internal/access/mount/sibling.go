@@ -31,9 +31,9 @@ type family struct {
 // enrol lets lookups find n by its ID, once it has one. A deferred creation has none, so under
 // Writeback they also find it by the inode number that was chosen for it. The caller holds mu.
 func (f *fileSystem) enrol(n *node) {
-	id := n.info.ID
-	if f.nodes[n.id] == n && !slices.Contains(f.byID[id], n) {
+	if f.nodes[n.id] == n && !slices.Contains(f.byID[n.info.ID], n) {
 		if siblings := f.siblings(n); len(siblings) > 0 {
+			n.info.ID = cmp.Or(n.info.ID, siblings[0].info.ID)
 			n.family = siblings[0].family
 			n.number = siblings[0].number
 		}
@@ -41,7 +41,7 @@ func (f *fileSystem) enrol(n *node) {
 			n.chosen = numberIn(&n.info, inodeXattr)
 			f.byChosen.add(n.chosen, n)
 		}
-		f.byID.add(id, n)
+		f.byID.add(n.info.ID, n)
 	}
 	if n.family == nil && !n.info.IsDir() {
 		n.family = &family{saving: newMutex()}

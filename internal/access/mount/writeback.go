@@ -111,6 +111,9 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 	t := newTicket(actionWrite, at, client.Write(at, content, attr).FromZone(n.info.Zone))
 	t.content = content
 	t.file = f.client.OpenContent(n.info, content)
+	if d := n.draft; !d.positioned && !d.byPath && n.unsaved.Mode == nil {
+		t.appended = d.size - d.kept
+	}
 	f.mu.Unlock()
 	t.data = make([]byte, n.draft.size)
 	if _, err := n.draft.ReadAt(ctx, t.data, 0); err != nil {
@@ -271,7 +274,8 @@ func (f *fileSystem) noteSaved(batch []*ticket) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, t := range batch {
-		if t.made != nil && t.made.info.ID == 0 {
+		if t.made != nil {
+			f.identified = f.next()
 			for _, n := range appendNew(f.nodesOf(&t.made.info), t.made) {
 				n.info.ID = cmp.Or(n.info.ID, t.id)
 				n.seen.Path = cmp.Or(n.seen.Path, t.paths[0])
@@ -289,6 +293,7 @@ func (f *fileSystem) newLeaser() *leaser {
 // waits until the mount's life has ended.
 func (f *fileSystem) startWriteback() (wait func(), err error) {
 	f.queue = newQueue(f.client, f.Options, f.noteSaved)
+	f.queue.losses = f.losses
 	f.queue.keepBusy = f.conn.KeepBusy
 	stopLog, err := f.queue.startLog(f.life)
 	if err != nil {

@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
-# A143, A167. A job under "flock lock" has read a file. Its mount is killed and mounted again in place, as the systemd unit does. Bob gets the lock and
-# saves a change. The job has neither unlocked nor closed, and goes on to save by path. That succeeds, and erases Bob's change.
-# Cause: the fences in internal/access/mount/fence.go live only in the mount's memory, so the next mount on that home knows of no lost lock.
-# CONTROL=1: the mount is paused instead, and the job's save is refused.
-# Open bug: expected to fail.
+# A job under "flock lock" has read a file. Its mount is killed and mounted again in place, as the systemd unit does. Bob gets the lock and
+# saves a change. The job has neither unlocked nor closed, and goes on to save by path. That must not erase Bob's change.
+# CONTROL=1: the mount is paused instead.
 . "$(dirname "$0")/two.bash"
 mount_as alice; ALICE=${PIDS##* }; mount_as bob; A=$T/alice; B=$T/bob
 echo start >$A/list && touch $A/lock && mkfifo $T/read $T/go || exit 2

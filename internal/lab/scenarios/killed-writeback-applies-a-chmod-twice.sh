@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A133, A150. Alice's --writeback mount gives a directory mode 777, and is killed just as that is applied. Bob sees it, and sets 700 again.
-# Her next mount applies the chmod a second time, which undoes his, and says nothing.
-# Cause: hasHeld in internal/access/mount/replay.go does not look at a directory's history, and entry.is (record.go) ignores its ctime.
-# CONTROL=1: Bob sets 750, a mode that the directory never had.
-# Open bug: expected to fail.
+# Alice's --writeback mount gives a directory mode 777, and is killed just as that is applied. Bob sees it, and sets 700 again.
+# Her next mount must not apply the chmod a second time. CONTROL=1: Bob sets 750, a mode that the directory never had.
 . "$(dirname "$0")/two.bash"
 mount_as alice --writeback; ALICE=${PIDS##* }; mount_as bob
 py $ALICE $(cat $C/nodes/*/pid) <<'PY' || exit 2

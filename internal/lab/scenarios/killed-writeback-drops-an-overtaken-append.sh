@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# A126; a limit in docs/known-issues.md. Alice's --writeback mount defers an append and is killed. Bob appends to the same log.
-# Her next mount does not save her line, though appends never conflict (a copy of the file is in unsaved/).
-# Cause: deferSave in internal/access/mount/writeback.go records an append as a whole file. CONTROL=1: Bob appends to another file.
-# Open bug: expected to fail.
+# Alice's --writeback mount defers an append and is killed. Bob appends to the same log. Her next mount must save her line too.
+# CONTROL=1: Bob appends to another file.
 . "$(dirname "$0")/two.bash"
 mount_as alice --writeback; ALICE=${PIDS##* }; mount_as bob
 py $ALICE $(cat $C/nodes/*/pid) <<'PY' || exit 2

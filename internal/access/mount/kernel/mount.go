@@ -88,18 +88,28 @@ func Detach(dir string) error {
 	return nil
 }
 
-// DetachDead detaches every mount on dir whose process has been killed. It asks
-// with statfs, because the kernel may answer a stat from its cache.
+// DetachDead detaches every mount on dir whose process has been killed.
 func DetachDead(dir string) error {
 	for {
-		switch err := unix.Statfs(dir, new(unix.Statfs_t)); err {
+		if dead, err := isDead(dir); !dead {
+			return err
+		}
+		if err := Detach(dir); err != nil {
+			return err
+		}
+	}
+}
+
+// isDead reports whether a path is on a mount whose process has ended. It asks
+// with statfs, because the kernel may answer a stat from its cache.
+func isDead(path string) (bool, error) {
+	for {
+		switch err := unix.Statfs(path, new(unix.Statfs_t)); err {
 		case unix.EINTR:
 		case unix.ENOTCONN, unix.ECONNABORTED:
-			if err := Detach(dir); err != nil {
-				return err
-			}
+			return true, nil
 		default:
-			return err
+			return false, err
 		}
 	}
 }

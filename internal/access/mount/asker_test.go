@@ -1,0 +1,68 @@
+//go:build linux
+
+package mount
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// The kernel would report success for the rename, and send no request.
+func TestTheTwoLookupsOfARenameThatHasLostGiveTwoNodes(t *testing.T) {
+	none := client.Attr{}
+	file := client.Write("/job", nil, none)
+	for name, c := range map[string]struct {
+		before  []client.Change
+		written bool
+	}{
+		"file":                       {before: []client.Change{file}},
+		"directory":                  {before: []client.Change{client.Mkdir("/job", none)}},
+		"linked file":                {before: []client.Change{file, client.Link("/job", "/link")}},
+		"over a file":                {before: []client.Change{file, client.Write("/taken", nil, none)}},
+		"unsaved writes":             {before: []client.Change{file}, written: true},
+		"unsaved writes over a file": {before: []client.Change{file, client.Write("/taken", nil, none)}, written: true},
+	} {
+		for kind, thread := range map[string]uint32{"visible": uint32(os.Getpid()), "hidden": 0} {
+			t.Run(name+", "+kind, func(t *testing.T) {
+				b := newLockBench(t)
+				b.applyAsBob(c.before...)
+				bystander := b
+				b.thread, bystander.thread = thread, 1
+				if c.written {
+					b.write(b.openToWrite(b.fs.nodes[bystander.walkTo("job")]), "text")
+				}
+				lookups := 1
+				if bystander.walkTo("taken") != 0 {
+					lookups = 2 // The kernel checks the name that it has, and then looks it up anew.
+				}
+				source := b.walkTo("job")
+				bystander.walkTo("job")
+				b.applyAsBob(client.Rename("/job", "/taken"))
+				for range lookups {
+					var out fuse.EntryOut
+					status := b.fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: thread}}, "taken", &out)
+					if out.NodeId == source || !status.Ok() && status != fuse.Status(syscall.ESTALE) {
+						t.Fatalf("the old name gave node %d, and the new one %d, %v", source, out.NodeId, status)
+					}
+				}
+				if c.written {
+					return // The lookup has ended the call.
+				}
+				b.wantStale(b.fs.Rename(nil, &fuse.RenameIn{InHeader: fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, Newdir: fuse.FUSE_ROOT_ID}, "job", "taken"))
+			})
+		}
+	}
+}
+
+func TestTheTwoLookupsOfARenameBetweenLinksGiveOneNode(t *testing.T) {
+	b := newLockBench(t)
+	b.applyAsBob(client.Link("/lock", "/link"))
+	if b.walkTo("lock") != b.walkTo("link") {
+		t.Error("the names have a node each")
+	}
+}

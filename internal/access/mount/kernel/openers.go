@@ -1,0 +1,117 @@
+//go:build linux
+
+package kernel
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file finds the programs that still have a file of an ended mount open. Their closes reach nobody, so only /proc tells.
+
+// A Process is told from any other that has had its number by when it started, in ticks since the machine did.
+type Process struct {
+	ID      uint32
+	Started uint64 // 0 if it has ended, or cannot be seen
+}
+
+// Self returns this process.
+var Self = sync.OnceValue(func() Process { return FindProcess(uint32(os.Getpid())) })
+
+// FindProcess returns the process that has a number now.
+func FindProcess(id uint32) Process {
+	const state, started = 0, 19 // among the fields after its name: see proc_pid_stat(5)
+	p := Process{ID: id}
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", id))
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) > started && string(fields[state]) != "Z" {
+		p.Started, _ = strconv.ParseUint(string(fields[started]), 10, 64)
+	}
+	return p
+}
+
+// IsRunning reports whether p is known not to have ended.
+func (p Process) IsRunning() bool { return p.Started != 0 && FindProcess(p.ID) == p }
+
+// processes returns the numbers of all that can be seen.
+func processes() (ids []uint32, err error) {
+	entries, err := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if id, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
+			ids = append(ids, uint32(id))
+		}
+	}
+	return ids, err
+}
+
+// A FileID is what stat tells files apart by.
+type FileID struct{ Device, Inode uint64 }
+
+// FileID returns that of the file with an inode number on this mount.
+func (c *Conn) FileID(inode uint64) FileID {
+	if c.fd != 0 {
+		<-c.mounted
+	}
+	return FileID{c.device, inode}
+}
+
+// A Search looks for descriptors of a file whose mount has ended.
+type Search struct {
+	File FileID
+	// MayBeServed says that the mount's process is still there. Otherwise a file system that
+	// answers is a later one, to which the kernel has given the same number.
+	MayBeServed bool
+}
+
+// FindOpener returns a process that has the file open, or 0.
+func (s Search) FindOpener() uint32 {
+	searched := map[uint32]bool{}
+	// A process may hand the file to a child, and end, during one pass.
+	for range 3 {
+		ids, _ := processes() // Without /proc none can be found.
+		for _, id := range ids {
+			if searched[id] {
+				continue
+			}
+			searched[id] = true
+			if open, _ := s.IsOpenIn(id); open {
+				return id
+			}
+		}
+	}
+	return 0
+}
+
+// IsOpenIn reports whether a process has the file open. That is not known of another user's.
+func (s Search) IsOpenIn(process uint32) (open, known bool) {
+	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", process))
+	for _, fd := range descriptors {
+		// This spares other file systems a stat, which one that hangs would not answer. Linux has the line from 5.14 on.
+		info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%s", process, fd.Name()))
+		isOther := bytes.Contains(info, []byte("\nino:")) && !bytes.Contains(info, fmt.Appendf(nil, "\nino:\t%d\n", s.File.Inode))
+		if !isOther && s.isAt(fmt.Sprintf("/proc/%d/fd/%s", process, fd.Name())) {
+			return true, true
+		}
+	}
+	return false, err == nil || errors.Is(err, fs.ErrNotExist)
+}
+
+func (s Search) isAt(path string) bool {
+	var st unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &st)
+	if err != nil || (FileID{unix.Mkdev(st.Dev_major, st.Dev_minor), st.Ino}) != s.File {
+		return false
+	}
+	if s.MayBeServed {
+		return true
+	}
+	dead, _ := isDead(path) // It fails if the descriptor has just been closed.
+	return dead
+}
