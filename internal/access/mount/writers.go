@@ -166,7 +166,9 @@ func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error 
 		if err := n.lock.lock(ctx); err != nil {
 			return err
 		}
-		f.restartIfDoomed(n, authorOf(ctx))
+		if kind != ofAttributes {
+			f.restartIfDoomed(n, authorOf(ctx))
+		}
 		if f.mayJoin(n, kind) {
 			return nil
 		}
@@ -201,6 +203,7 @@ func (f *fileSystem) restartIfDoomed(n *node, by author) {
 	n.draft.discard()
 	n.draft = n.draft.blank(n.draft.base)
 	n.draft.nameless = true
+	n.noteSize(0)
 	n.info.Size = 0
 	n.markPagesStale()
 	go f.dropStalePages(n)
