@@ -35,7 +35,12 @@ func (e *lossError) Error() string {
 	return fmt.Sprintf("%s; they are kept in %s, and removals fail until their directory has been synced", e.report, e.folder)
 }
 
-func (e *lossError) Is(kind error) bool { return e.overQuota && errors.Is(client.ErrOverQuota, kind) }
+func (e *lossError) Unwrap() error {
+	if e.overQuota {
+		return client.ErrOverQuota
+	}
+	return nil
+}
 
 // unreported says who has yet to hear of one loss. It is stored by encoding/gob, so its fields must keep their names.
 type unreported struct {
