@@ -372,9 +372,6 @@ func (n *node) setLater(attr client.Attr) {
 	u := &n.unsaved
 	u.Mode, u.UID, u.GID = cmp.Or(attr.Mode, u.Mode), cmp.Or(attr.UID, u.UID), cmp.Or(attr.GID, u.GID)
 	u.ModTime, u.AccessTime = cmp.Or(attr.ModTime, u.ModTime), cmp.Or(attr.AccessTime, u.AccessTime)
-	if attr.Xattrs != nil {
-		u.Xattrs = attr.Xattrs
-	}
 }
 
 // setAttr changes attributes: with the draft if there is one, or else at once.

@@ -42,6 +42,7 @@ func (f *fileSystem) learn(n *node, found *client.Info, began uint64) {
 		changed := n.info.ChangeTime
 		n.info.Mode, n.info.Links = found.Mode, found.Links
 		n.info.UID, n.info.GID = found.UID, found.GID
+		n.takeVisibleXattrs(found.Xattrs)
 		apply(&n.info, n.unsaved, changed)
 		n.noteVersion(found)
 		return

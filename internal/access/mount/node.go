@@ -247,6 +247,9 @@ func (f *fileSystem) renewSnapshot(ctx context.Context, began time.Duration) err
 }
 
 func (f *fileSystem) enterOnce(ctx context.Context, weight int64, do func() error) error {
+	if err := f.settleAbandoned(ctx); err != nil {
+		return err
+	}
 	if err := f.renewSnapshot(ctx, elapsed.Now()); err != nil {
 		return err
 	}

@@ -18,6 +18,9 @@ import (
 // signalPoll is how often a call that waits looks whether it should give up.
 const signalPoll = 200 * time.Millisecond
 
+// unknownSignalGrace is how long a call goes on waiting after a signal that may or may not mean "stop".
+const unknownSignalGrace = 5 * time.Second
+
 // Some kinds of request, by their numbers in linux/fuse.h.
 const (
 	opLookup    = 1
@@ -115,13 +118,14 @@ func (f *fileSystem) interrupted() fuse.Status {
 // the system call. Giving up each time would make git's progress timer, or Go's
 // scheduler, fail a close. So only signals that mean "stop" end the wait.
 // With fatalOnly, not even those do if the program has a handler for them.
+// The signals of a caller that is out of sight are unknown. Any counts after a while, unless fatalOnly.
 func awaitStop(ctx context.Context, interrupt <-chan struct{}, pid uint32, fatalOnly bool) {
 	tick := time.NewTicker(signalPoll)
 	defer tick.Stop()
 	for {
 		var unsure <-chan struct{}
-		if status := kernel.Thread(pid).Status(); status == nil {
-			unsure = interrupt // the caller is out of our sight, so any signal counts
+		if status := kernel.Thread(pid).Status(); status == nil && !fatalOnly {
+			unsure = interrupt
 		} else if isToldToStop(status, fatalOnly) {
 			return
 		}
@@ -129,6 +133,10 @@ func awaitStop(ctx context.Context, interrupt <-chan struct{}, pid uint32, fatal
 		case <-ctx.Done():
 			return
 		case <-unsure:
+			select {
+			case <-ctx.Done():
+			case <-time.After(unknownSignalGrace):
+			}
 			return
 		case <-tick.C:
 		}

@@ -59,7 +59,6 @@ func (f *fileSystem) admitToRival(n *node, rival *client.Info) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	n.unsaved.Xattrs = nil // They include the inode number.
 	if !allOwn {
 		n.unsaved = client.Attr{ModTime: n.unsaved.ModTime}
 	}

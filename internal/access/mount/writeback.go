@@ -132,7 +132,7 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 	}
 	return f.deferFor(ctx, n, t, func() []effect {
 		found := f.entryOf(ctx, n, at)
-		if found == nil || found.Tree != base.Tree || !maps.EqualFunc(found.Xattrs, base.Xattrs, bytes.Equal) && n.unsaved.Xattrs == nil {
+		if found == nil || found.Tree != base.Tree || !maps.EqualFunc(found.Xattrs, base.Xattrs, bytes.Equal) {
 			return nil
 		}
 		t.changes = append(t.changes, f.conditionsOn(n, at)...)

@@ -50,6 +50,7 @@ type authorship struct {
 	employers []*fileLock
 	lineages  map[uint32][]uint32 // of its threads, where that was needed
 	locked    bool                // its file was locked meanwhile, so others may be writing other ranges
+	xattrs    xattrEdits          // that they have made
 	byPath    bool                // attributes were set with no handle, as even fchmod sets them
 	mapped    bool                // some of it came from a mapping
 	nameless  bool                // it is of a new file that was refused, so that others could take the name

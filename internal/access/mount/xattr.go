@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io/fs"
@@ -10,11 +11,15 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
 )
+
+// An entry's extended attributes are stored as one set. So a set is saved only on condition that the entry
+// is still the version that it was made from, and a draft keeps edits of single names, and never a set.
 
 // maxXattrs bounds the names and values of one entry.
 const maxXattrs = 7 << 10
@@ -32,7 +37,7 @@ func (f *fileSystem) readXattrs(interrupt <-chan struct{}, h *fuse.InHeader, wan
 		if err := cmp.Or(f.refresh(ctx, n), f.allow(ctx, caller(h.Caller), n, want)); err != nil {
 			return err
 		}
-		value, err := pick(f.infoOf(n).Xattrs)
+		value, err := pick(f.xattrsOf(n))
 		if size = uint32(len(value)); copy(dest, value) < len(value) {
 			return syscall.ERANGE
 		}
@@ -81,7 +86,7 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, h *fuse.InHeader, na
 
 // writeXattr sets an extended attribute, or removes it if value is nil.
 func (f *fileSystem) writeXattr(interrupt <-chan struct{}, h *fuse.InHeader, name string, value []byte, flags uint32) fuse.Status {
-	if !visibleXattr(name) {
+	if !visibleXattr(name) || h.NodeId == fuse.FUSE_ROOT_ID { // The root has no entry to keep them in.
 		return fuse.ENOTSUP
 	}
 	return f.serveChange(interrupt, h, func(ctx context.Context, n *node) error {
@@ -91,35 +96,133 @@ func (f *fileSystem) writeXattr(interrupt <-chan struct{}, h *fuse.InHeader, nam
 		if info := f.infoOf(n); info.IsDir() && info.Mode&fs.ModeSticky != 0 && !caller(h.Caller).owns(&info) {
 			return syscall.EPERM
 		}
+		e := xattrEdit{name, value, flags}
 		return f.admitted(ctx, n, ofAttributes, func() error {
-			newest, err := f.newestXattrs(ctx, n)
-			if err != nil {
-				return err
+			err := errBehind
+			for err == errBehind {
+				err = f.editXattr(ctx, n, e)
 			}
-			xattrs := map[string][]byte{}
-			maps.Copy(xattrs, newest)
-			switch _, exists := xattrs[name]; {
-			case exists && flags&xattrCreate != 0:
-				return syscall.EEXIST
-			case !exists && flags&xattrReplace != 0:
-				return syscall.Errno(fuse.ENOATTR)
-			case value == nil:
-				delete(xattrs, name)
-			default:
-				xattrs[name] = value
-			}
-			size := 0
-			for name, value := range xattrs {
-				if name != holesXattr && name != savesXattr { // There is room for those beyond the limit.
-					size += len(name) + len(value) + 4
-				}
-			}
-			if size > maxXattrs {
-				return syscall.ENOSPC
-			}
-			return f.setAttr(ctx, n, client.Attr{Xattrs: xattrs})
+			return err
 		})
 	})
+}
+
+// An xattrEdit is a program's call that sets one attribute, or removes it if value is nil.
+type xattrEdit struct {
+	name  string
+	value []byte
+	flags uint32
+}
+
+// applyTo returns a copy of xattrs with the edit, or why the call fails.
+func (e xattrEdit) applyTo(xattrs map[string][]byte) (map[string][]byte, error) {
+	switch _, exists := xattrs[e.name]; {
+	case exists && e.flags&xattrCreate != 0:
+		return nil, syscall.EEXIST
+	case !exists && e.flags&xattrReplace != 0:
+		return nil, syscall.Errno(fuse.ENOATTR)
+	}
+	edited := xattrEdits{e.name: e.value}.applyTo(xattrs)
+	size := 0
+	for name, value := range edited {
+		if name != holesXattr && name != savesXattr { // There is room for those beyond the limit.
+			size += len(name) + len(value) + 4
+		}
+	}
+	if size > maxXattrs && e.value != nil {
+		return nil, syscall.ENOSPC
+	}
+	return edited, nil
+}
+
+// editXattr makes one attempt at an edit, which joins n's draft if there is one. The caller holds n's lock.
+func (f *fileSystem) editXattr(ctx context.Context, n *node, e xattrEdit) error {
+	newest, err := f.readAnew(ctx, f.planned, n, nil)
+	if err != nil {
+		return err
+	}
+	if newest != nil && n.draft == nil {
+		return f.enter(ctx, 1, func() error { return f.saveXattr(ctx, n, newest, e) })
+	}
+	xattrs, err := e.applyTo(f.xattrsOf(n))
+	if err != nil {
+		return err
+	}
+	if err := f.setAttr(ctx, n, client.Attr{}); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if d := n.draft; d == nil { // It was removed.
+		n.info.Xattrs = xattrs
+	} else if d.xattrs == nil {
+		d.xattrs = xattrEdits{e.name: e.value}
+	} else {
+		d.xattrs[e.name] = e.value
+	}
+	return nil
+}
+
+// saveXattr saves an edit of one version of n's entry, or fails with errBehind. The caller holds n's lock, and is inside the gate.
+func (f *fileSystem) saveXattr(ctx context.Context, n *node, base *client.Info, e xattrEdit) error {
+	xattrs, err := e.applyTo(base.Xattrs)
+	if err != nil {
+		return err
+	}
+	attr := client.Attr{Xattrs: xattrs, ChangeTime: new(time.Now())}
+	at := f.pathOf(n)
+	t := newTicket(actionSetAttr, at, client.SetAttr(at, attr))
+	isDeferred := f.deferFor(ctx, n, t, func() []effect {
+		if found := f.entryOf(ctx, n, at); found == nil || !maps.EqualFunc(found.Xattrs, base.Xattrs, bytes.Equal) {
+			return nil
+		}
+		return f.planSetAttr(ctx, t, n, attr)()
+	})
+	var saved client.Saved
+	switch {
+	case isDeferred:
+	case base.Version == 0: // Its own save is still deferred.
+		return cmp.Or(f.queue.drain(ctx), errBehind)
+	default:
+		if saved, err = f.apply(ctx, client.SetAttr(at, attr).IfVersion(base.Version)); isElsewhere(err) {
+			return errBehind
+		} else if err != nil {
+			return err
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.takeVisibleXattrs(xattrs)
+	n.info.ChangeTime = *attr.ChangeTime
+	n.info.Epoch = max(n.info.Epoch, saved.Epoch)
+	f.noteOwnChange(n)
+	return nil
+}
+
+// xattrsOf returns those of n's entry, with any edits that are yet to be saved.
+func (f *fileSystem) xattrsOf(n *node) map[string][]byte {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n.draft == nil {
+		return n.info.Xattrs
+	}
+	return n.draft.xattrs.applyTo(n.info.Xattrs)
+}
+
+// takeVisibleXattrs has n show those of a newer version. The hidden ones describe its contents, and stay. The caller holds mu.
+func (n *node) takeVisibleXattrs(newer map[string][]byte) {
+	xattrs := map[string][]byte{}
+	for name, value := range n.info.Xattrs {
+		if !visibleXattr(name) {
+			xattrs[name] = value
+		}
+	}
+	for name, value := range newer {
+		if visibleXattr(name) {
+			xattrs[name] = value
+		}
+	}
+	n.info.Xattrs = xattrs
 }
 
 // xattrEdits has new values for some extended attributes. A nil value removes one.
@@ -139,10 +242,11 @@ func (e xattrEdits) applyTo(xattrs map[string][]byte) map[string][]byte {
 	return edited
 }
 
-// hiddenEdits returns what saving content changes in the attributes that the mount keeps
+// xattrEditsFor returns the draft's edits, and what saving content changes in the attributes that the mount keeps
 // for itself. The caller holds n's lock and mu.
-func (n *node) hiddenEdits(content *client.Content) xattrEdits {
+func (n *node) xattrEditsFor(content *client.Content) xattrEdits {
 	edits := xattrEdits{}
+	maps.Copy(edits, n.draft.xattrs)
 	if record := n.draft.holesRecord(content); record != nil {
 		edits[holesXattr] = record
 	}
@@ -150,21 +254,4 @@ func (n *node) hiddenEdits(content *client.Content) xattrEdits {
 		edits[specialXattr] = nil // or it would be again once it is empty
 	}
 	return edits
-}
-
-// newestXattrs returns the attributes that a change to one of them must keep, since they
-// are saved as one set. The caller holds n's lock.
-func (f *fileSystem) newestXattrs(ctx context.Context, n *node) (map[string][]byte, error) {
-	f.mu.Lock()
-	known := n.info.Xattrs
-	onlyHere := n.isRoot() || n.draft != nil && n.unsaved.Xattrs != nil
-	f.mu.Unlock()
-	if onlyHere {
-		return known, nil
-	}
-	newest, err := f.readAnew(ctx, f.planned, n, nil)
-	if newest == nil {
-		return known, err
-	}
-	return newest.Xattrs, nil
 }

@@ -62,3 +62,28 @@ func TestSettingAnAttributeWithNoLookupKeepsAnotherMachines(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAttributeThatIsSavedWithWritesKeepsAnotherMachines(t *testing.T) {
+	for name, flags := range map[string]int{"edit": os.O_RDWR, "rewrite": os.O_WRONLY | os.O_TRUNC, "append": os.O_WRONLY | os.O_APPEND, "new": os.O_WRONLY | os.O_CREATE | os.O_TRUNC} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoMounts(t, mount.Options{}, mount.Options{})
+			if name != "new" {
+				write(t, b+"/f", "text")
+			}
+			file := open(t, a+"/f", flags)
+			_, err := file.WriteString("T")
+			check(t, err)
+			check(t, unix.Fsetxattr(int(file.Fd()), "user.alice", nil, 0))
+			if name == "new" {
+				write(t, b+"/f", "text")
+			}
+			check(t, unix.Setxattr(b+"/f", "user.bob", nil, 0))
+			check(t, file.Close())
+			for _, name := range []string{"user.alice", "user.bob"} {
+				if _, err := unix.Getxattr(b+"/f", name, nil); err != nil {
+					t.Errorf("%s: %v", name, err)
+				}
+			}
+		})
+	}
+}

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
-# A128, A123. While a program here has unsaved writes to a file, getxattr by path gives a value that another machine has replaced, even after
-# its later write was seen. Cause: learn in internal/access/mount/fresh.go takes no attributes for a node with a draft. CONTROL=1: nothing is written.
-# Open bug: expected to fail.
+# While a program here has unsaved writes to a file, getxattr by path must give another machine's newer value. CONTROL=1: nothing is written.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice; mount_as bob

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
-# A123; a difference in docs/mount.md. Alice and Bob each set attributes with names of their own on one file. Confirmed ones are missing afterwards.
-# Cause: writeXattr in internal/access/mount/xattr.go reads the set and saves it whole, with no condition. CONTROL=1: they take turns.
-# Open bug: expected to fail.
+# Alice and Bob each set attributes with names of their own on one file, at once. All must be there afterwards. CONTROL=1: they take turns.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'
