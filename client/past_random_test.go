@@ -52,7 +52,14 @@ func TestThePastUnderRandomRules(t *testing.T) {
 	t.Parallel()
 	for seed := *pastFirstSeed; seed < *pastFirstSeed+*pastSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			cluster, alice, _ := start(t, 1)
+			t.Parallel()
+			var cluster *inproc.Cluster
+			if seed%2 == 0 {
+				cluster = inproc.Start(t, 1)
+			} else {
+				cluster = inproc.StartCooling(t, 1, nil)
+			}
+			alice := as(t, cluster, "alice")
 			m := &pastModel{user: alice, Rand: rand.New(rand.NewPCG(seed, 0)), cluster: cluster, rules: map[string]client.Rule{}, purged: map[string]bool{}}
 			for _, dir := range pastDirs {
 				m.apply(client.Mkdir(dir, none))

@@ -86,6 +86,16 @@ func TestRestoreMakesRoomOnlyIfItsResultFits(t *testing.T) {
 	}
 }
 
+func TestRestoreRemovesNothingWhereTheQuotaIsPassedAlready(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.fillPastABatch("/a", 10)
+	old := alice.keepSnapshot("old")
+	alice.apply(client.Rename("/a", "/b"))
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 100}, "alice"))
+	alice.is(old.Restore(alice.ctx, "/", nil), client.ErrOverQuota)
+	alice.lists("/", "b")
+}
+
 func TestRestoreGoesOnPastADirectoryThatItCannotRemove(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(alice.file("/main.go", "code"))

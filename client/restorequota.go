@@ -15,7 +15,11 @@ type quotaChange struct {
 	come      state.UsageCount
 	gone      format.Usage
 	namesGone map[format.Stamp]int
+
+	addsBytes, addsFiles bool // in some step, which may be an update of its own
 }
+
+func (q *quotaChange) growth() format.Usage { return q.come.Minus(q.gone) }
 
 // remove counts one name. A file's bytes go with its last.
 func (q *quotaChange) remove(e *format.Entry) {
@@ -53,8 +57,17 @@ func (p *restorePlan) fitsQuotas(ctx context.Context) (bool, error) {
 		}
 	}
 	for _, s := range p.inOrder() {
+		before := map[format.QuotaID]format.Usage{}
+		for id, q := range f.changes {
+			before[id] = q.growth()
+		}
 		if err := f.addStep(ctx, s); err != nil {
 			return false, err
+		}
+		for id, q := range f.changes {
+			step := q.growth().Minus(before[id])
+			q.addsBytes = q.addsBytes || step.Bytes.Exceeds(0)
+			q.addsFiles = q.addsFiles || step.Files.Exceeds(0)
 		}
 		p.progress(0)
 	}
@@ -72,10 +85,9 @@ func (p *restorePlan) fitsQuotas(ctx context.Context) (bool, error) {
 }
 
 func wouldExceed(q *format.Quota, used format.Usage, change *quotaChange) bool {
-	growth := change.come.Minus(change.gone)
-	used = used.Plus(growth)
-	return q.MaxBytes > 0 && growth.Bytes.Exceeds(0) && used.Bytes.Exceeds(q.MaxBytes) ||
-		q.MaxFiles > 0 && growth.Files.Exceeds(0) && used.Files.Exceeds(q.MaxFiles)
+	used = used.Plus(change.growth())
+	return q.MaxBytes > 0 && change.addsBytes && used.Bytes.Exceeds(q.MaxBytes) ||
+		q.MaxFiles > 0 && change.addsFiles && used.Files.Exceeds(q.MaxFiles)
 }
 
 // counting returns the changes of the quotas that count a user's entry in a directory.

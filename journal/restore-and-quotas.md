@@ -10,6 +10,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** An entry and its replacement are one group, which is never split. Plain removals go last. Removing first would always fit, but a refusal would then leave neither tree.
 So only after a quota's refusal does the restore add up what is left to do, as apply would. If that fits, it frees room first. If not, it fails with nothing removed.
+A first version let a result pass that was over the limit but no larger than the present, as apply does for one update. The model test `TestThePastUnderRandomRules` showed that its additions were then refused.
 
 **What is left.** If others fill the quota or the servers fail after that, the removed entries are only in the history until the restore is run again.
 A directory that is too large for one update, and gives way to a file, is emptied first.
