@@ -66,6 +66,9 @@ func TestADiffGoesOnPastWhatAProtectionHides(t *testing.T) {
 	if want := []string{"/a?", "/b?", "/c"}; !slices.Equal(got, want) {
 		t.Fatalf("got %q, want %q", got, want)
 	}
+	if _, entries, err := old.ReadDir(alice.ctx, "/"); err != nil || len(entries) != 2 || entries[0].Name != "a" || entries[1].Name != "c" {
+		t.Fatalf("beside the hidden symlink, the listing has %v: %v", entries, err)
+	}
 }
 
 func TestAProtectionUnderNewKeysHidesOnlyItsOwnPast(t *testing.T) {

@@ -22,6 +22,9 @@ type Purge struct {
 	// go too, and any writer of the path can have put them there. Add one to Versions to erase it.
 	// An older file whose index no node has may have had any of them, and so counts too.
 	Shared []PurgedVersion `json:"shared"`
+	// Partial means that some of the history is lost. It may hold more versions, or show that
+	// other files had these first, so all are in Shared.
+	Partial bool `json:"partial,omitempty"`
 
 	path       string
 	searchedTo uint64 // the size of the history that Kept is for
@@ -47,7 +50,7 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 	if err := s.run(ctx, path); err != nil {
 		return nil, fail("purge", path, err)
 	}
-	plan := &Purge{Versions: []PurgedVersion{}, Kept: []string{}, Shared: []PurgedVersion{}, path: path, searchedTo: s.searchedTo}
+	plan := &Purge{Versions: []PurgedVersion{}, Kept: []string{}, Shared: []PurgedVersion{}, Partial: s.isPartial, path: path, searchedTo: s.searchedTo}
 	policy := c.device.KnownPolicy()
 	for _, tags := range s.holders {
 		name, err := c.spell(ctx, policy, tags)
@@ -62,13 +65,18 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 		}
 		v := PurgedVersion{Epoch: info.Epoch, Time: info.ChangeTime, User: info.Writer, Size: info.Size, root: root}
 		first, isShared := s.earlier[root]
+		if !isShared && s.isPartial {
+			v.FirstAt = "(lost history)"
+			plan.Shared = append(plan.Shared, v)
+			continue
+		}
 		if !isShared {
 			plan.Versions = append(plan.Versions, v)
 			continue
 		}
 		var err error
 		v.FirstAt, err = c.spellAt(ctx, policy, first.path, first.epoch)
-		if errors.Is(err, ErrUnprotected) || errors.Is(err, ErrExpired) {
+		if isUnknowable(err) || errors.Is(err, ErrLostHistory) {
 			v.FirstAt, err = c.spell(ctx, policy, first.path)
 		}
 		if err != nil {

@@ -116,3 +116,18 @@ func TestOfASaveAndAPurgeThatRaceOneFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAPurgedBlockInsideAFileIsToldWhileANodeIsDown(t *testing.T) {
+	const oneLeaf = 768 << 10
+	cluster, alice, _ := start(t, 3)
+	text := string(make([]byte, oneLeaf))
+	alice.apply(alice.file("/leak", text))
+	longer, _ := alice.longer("/leak", "/longer", text)
+	alice.apply(longer)
+	old := alice.keepSnapshot("old")
+	alice.apply(client.Remove("/leak"), client.Remove("/longer"))
+	cluster.Stop(2)
+	alice.ok(alice.Purge(alice.ctx, alice.planPurge("/leak", []int64{oneLeaf})))
+	alice.is(must(old.OpenFile(alice.ctx, "/longer")).Verify(alice.ctx, new(strings.Builder)), client.ErrPurged)
+	alice.is(old.Restore(alice.ctx, "/longer", nil), client.ErrPurged)
+}

@@ -24,6 +24,7 @@ type versionSearch struct {
 	holders  []format.Path
 	earlier  map[format.Hash]use // the first by another file, of each version that has one: see searchEarlier
 
+	isPartial  bool   // since some of the history is lost
 	searchedTo uint64 // the size of the history that inUse is for
 
 	leads    []lead // that are still to be followed
@@ -46,7 +47,7 @@ func newVersionSearch(c *Client) *versionSearch {
 }
 
 func (s *versionSearch) run(ctx context.Context, path string) error {
-	began, err := s.client.device.Horizon(ctx)
+	began, err := s.horizon(ctx)
 	if err != nil {
 		return err
 	}
@@ -59,13 +60,34 @@ func (s *versionSearch) run(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	if len(s.versions) == 0 && s.isPartial {
+		return ErrLostHistory
+	}
 	if len(s.versions) == 0 {
 		return because(ErrNotExist, "the history has no file with contents there")
 	}
 	if err := s.searchPresent(ctx); err != nil {
 		return err
 	}
-	return s.searchEarlier(ctx, began.Size())
+	return s.searchEarlier(ctx, began)
+}
+
+// unlessLost lets the search go on past history that no node has, or nothing could be purged until that has expired.
+func (s *versionSearch) unlessLost(err error) error {
+	if !errors.Is(err, ErrLostHistory) {
+		return err
+	}
+	s.isPartial = true
+	return nil
+}
+
+// horizon returns its size. If that state is lost, no log is relied on.
+func (s *versionSearch) horizon(ctx context.Context) (uint64, error) {
+	h, err := s.client.device.Horizon(ctx)
+	if err != nil {
+		return s.now.epoch, s.unlessLost(err)
+	}
+	return h.Size(), nil
 }
 
 // searchPath finds every file that has been at a path, under whatever tags that had then.
@@ -82,14 +104,14 @@ func (s *versionSearch) searchPath(ctx context.Context, path string) (err error)
 		}
 		return true
 	})
-	if err == nil {
-		err = s.findLinks(ctx)
+	if err = s.unlessLost(err); err == nil {
+		err = s.unlessLost(s.findLinks(ctx))
 	}
 	if err != nil {
 		return err
 	}
 	s.takeLog(versions, func(uint64) bool { return true })
-	_, err = s.eachInherited(ctx, func(size uint64) error {
+	return s.eachInherited(ctx, func(size uint64) error {
 		a, err := (&View{client: s.client, epoch: size}).query(ctx, path, stat, device.ReadRequest{ShowsUnprotected: true})
 		if err == nil && a.Status == format.OK {
 			s.takeEntry(&a.Entry, size)
@@ -99,7 +121,6 @@ func (s *versionSearch) searchPath(ctx context.Context, path string) (err error)
 		}
 		return err
 	})
-	return err
 }
 
 func (s *versionSearch) newLog(path string) *Log {
@@ -122,29 +143,30 @@ func (s *versionSearch) findLinks(ctx context.Context) error {
 	})
 }
 
-// eachInherited visits, oldest first, the states that no log leads to: the snapshots before the horizon, and then the horizon,
-// which it returns. If one expires meanwhile, it goes on with those that are left by then.
-func (s *versionSearch) eachInherited(ctx context.Context, visit func(size uint64) error) (horizon uint64, err error) {
+// eachInherited visits, oldest first, the states that no log leads to: the horizon, and the snapshots before it or, if some history
+// is lost, all. If one expires meanwhile, it goes on with those that are left by then.
+func (s *versionSearch) eachInherited(ctx context.Context, visit func(size uint64) error) (err error) {
 	isDone := map[uint64]bool{0: true, 1: true} // the first state is empty
 	for err = ErrExpired; errors.Is(err, ErrExpired); {
-		h, failure := s.client.device.Horizon(ctx)
-		if failure != nil {
-			return 0, failure
+		var horizon uint64
+		if horizon, err = s.horizon(ctx); err != nil {
+			return err
 		}
-		horizon, err = h.Size(), nil
 		sizes := []uint64{horizon}
 		for _, snapshot := range s.client.device.KnownPolicy().Snapshots {
-			sizes = append(sizes, min(snapshot.Size, horizon))
+			if snapshot.Size < horizon || s.isPartial {
+				sizes = append(sizes, snapshot.Size)
+			}
 		}
 		slices.Sort(sizes)
 		for _, size := range sizes {
 			if err == nil && !isDone[size] {
-				err = visit(size)
+				err = s.unlessLost(visit(size))
 				isDone[size] = err == nil
 			}
 		}
 	}
-	return horizon, err
+	return err
 }
 
 // searchOtherNames finds the files in the inherited states, and follows them through the history.
@@ -153,12 +175,12 @@ func (s *versionSearch) searchOtherNames(ctx context.Context) error {
 	walker := newStateWalker(s.client)
 	for {
 		for ; len(s.leads) > 0; s.leads = s.leads[1:] {
-			if err := s.follow(ctx, s.leads[0]); err != nil {
+			if err := s.unlessLost(s.follow(ctx, s.leads[0])); err != nil {
 				return err
 			}
 		}
 		var names map[string]uint64 // of the files, in the last state
-		_, err := s.eachInherited(ctx, func(size uint64) error {
+		err := s.eachInherited(ctx, func(size uint64) error {
 			names = map[string]uint64{}
 			return walker.walk(ctx, size, func(dir format.Path, child *state.Child) bool {
 				file := uint64(child.Entry.ID)

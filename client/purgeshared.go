@@ -40,11 +40,11 @@ func (s *versionSearch) searchEarlier(ctx context.Context, began uint64) error {
 		}
 	}
 	// In this order, what the horizon takes from the epochs meanwhile is found in its state.
-	if err := s.eachWritten(ctx, note); err != nil {
+	if err := s.unlessLost(s.eachWritten(ctx, note)); err != nil {
 		return err
 	}
 	walker := newStateWalker(s.client)
-	_, err := s.eachInherited(ctx, func(size uint64) error {
+	err := s.eachInherited(ctx, func(size uint64) error {
 		inherited[size] = true
 		return walker.walk(ctx, size, func(dir format.Path, child *state.Child) bool {
 			if child.Entry.Content.Levels > 0 && !s.files[uint64(child.Entry.ID)] {
@@ -65,13 +65,13 @@ func (s *versionSearch) searchEarlier(ctx context.Context, began uint64) error {
 
 // eachDoubt visits each version for each old file that may have had it, since its index is missing though it is to be kept.
 func (s *versionSearch) eachDoubt(ctx context.Context, unread []use, visit func(use, format.Hash)) error {
-	horizon, err := s.client.device.Horizon(ctx)
+	horizon, err := s.horizon(ctx)
 	if err != nil {
 		return err
 	}
 	for _, u := range unread {
 		_, isVersion := s.versions[u.root]
-		if isVersion || verify.CheckExpired(u.epoch, horizon.Size(), s.client.device.KnownPolicy()) == nil {
+		if isVersion || verify.CheckExpired(u.epoch, horizon, s.client.device.KnownPolicy()) == nil {
 			continue
 		}
 		for root := range s.versions {

@@ -9,8 +9,8 @@ Date: 2027-01-09. Status: fixed.
 **Cause.** The search took a missing index for one that held nothing. It also asked for indexes that were gone on purpose, and a block is missing only once every node says so.
 
 **Fix.** A present file's missing index stops the purge, which names the file. An older file's counts as having had each later version first, so the administrator decides.
-Purged indexes, and those of old scratch files, are never asked for.
+Purged indexes, and those of old scratch files, are never asked for. Nor does a read ask for a purged block inside a longer file.
 
 **Cost.** A present file that is lost for good must be removed before anything can be purged.
 
-**Tests.** `purge-erases-part-of-a-present-file-whose-index-is-away`, `purge-hangs-while-one-node-is-down`, `TestAPurgeDoubtsAnOlderFileWhoseIndexIsMissing`.
+**Tests.** `purge-erases-part-of-a-present-file-whose-index-is-away`, `purge-hangs-while-one-node-is-down`, `TestAPurgeDoubtsAnOlderFileWhoseIndexIsMissing`, `TestAPurgedBlockInsideAFileIsToldWhileANodeIsDown`.

@@ -16,4 +16,4 @@ Starting again at a new horizon would never end where a walk outlasts a round. S
 
 **Cost.** One more reading of the history, and one more walk at the horizon. Neither was timed.
 
-**Tests.** Both `purge-misses-*` and both `purge-fails-*` scenarios, `TestAPurgeFindsWhatWasWrittenOnlyThroughAnotherLink`, `TestAPurgeFollowsAFileOnFromASnapshot`, `TestAPurgeReachesWhatAProtectionHides`.
+**Tests.** The `purge-misses-*` and `purge-fails-*` scenarios, `TestAPurgeFindsWhatWasWrittenOnlyThroughAnotherLink`, `TestAPurgeFollowsAFileOnFromASnapshot`, `TestAPurgeReachesWhatAProtectionHides`.

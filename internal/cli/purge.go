@@ -57,7 +57,7 @@ func (a *app) purge(ctx context.Context, c *client.Client, path string, flags pu
 			"give --keep-shared or --erase-shared", printable(firstHolders(plan.Shared)))
 	case len(plan.Versions) == 0:
 		a.say("There is nothing left to purge.")
-		return nil
+		return checkWhole(plan)
 	case !flags.isConfirmed:
 		return errors.New("nothing is purged yet: give --yes to erase these versions for good")
 	}
@@ -65,6 +65,13 @@ func (a *app) purge(ctx context.Context, c *client.Client, path string, flags pu
 		return err
 	}
 	a.say("Purged. Each node erases these versions as it hears of this. Old backups and devices may still have them.")
+	return checkWhole(plan)
+}
+
+func checkWhole(plan *client.Purge) error {
+	if plan.Partial {
+		return fmt.Errorf("other versions may be left, so purge again once the history is whole: %w", client.ErrLostHistory)
+	}
 	return nil
 }
 

@@ -23,8 +23,8 @@ func (p *Policy) CollectionPeriod() time.Duration {
 	return min(max(p.Retention()/2, time.Second), longest)
 }
 
-// Collects reports whether servers free any blocks.
-func (p *Policy) Collects() bool { return p.Retention() > 0 || p.HasScratch() }
+// Collects reports whether servers free any blocks. Those of scratch files outlast their rule.
+func (p *Policy) Collects() bool { return p.Retention() > 0 || p.HadScratch() }
 
 // ClockSlack is how much longer than a retention period honest nodes wait, for
 // the sake of clients whose clocks are a little behind.

@@ -81,3 +81,10 @@ func TestALargeTreeCeasesToBeScratchInParts(t *testing.T) {
 	w.expect(format.OK, setRule(format.Rule{ID: 2, Path: fx.Path("/src/a")}))
 	w.expect(format.OK, setRule(rule))
 }
+
+func TestCollectionOutlastsTheLastScratchRule(t *testing.T) {
+	forEver := state.Policy{Rules: []format.Rule{{}, {ID: 1, Scratch: true, Removed: true}}}
+	if !forEver.Collects() {
+		t.Fatal("the files that were removed just before the rule are never freed")
+	}
+}
