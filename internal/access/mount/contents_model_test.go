@@ -72,7 +72,7 @@ type contentsModel struct {
 
 type modelFile struct {
 	name    string
-	largest int64           // no size of it can be larger
+	largest int64           // the last size that it was given
 	appends map[string]bool // that no later call has covered, and whether each is confirmed
 }
 
@@ -144,7 +144,7 @@ func (m *contentsModel) step() {
 		m.replaceReport()
 	case draw < 11:
 		at := m.anywhere(file.name)
-		m.did(file, os.Truncate(at, file.lengthen()), "truncate", at, file.largest)
+		m.did(file, os.Truncate(at, m.lengthen(file)), "truncate", at, file.largest)
 	case draw < 12:
 		at := m.anywhere(file.name)
 		if m.did(file, os.Rename(at, at+"+"), "rename", at) {
@@ -159,8 +159,9 @@ func (m *contentsModel) step() {
 	}
 }
 
-func (f *modelFile) lengthen() int64 {
-	f.largest += tokenSize
+// lengthen returns a size that cuts nothing off, even if all writes so far have moved beyond the last such size.
+func (m *contentsModel) lengthen(f *modelFile) int64 {
+	f.largest += int64(m.tokens) * tokenSize
 	return f.largest
 }
 
@@ -210,12 +211,11 @@ func (m *contentsModel) use(d *modelDescriptor) {
 	case draw < 6:
 		m.did(d.file, m.closeAsChild(d.File), "a child's close", d)
 	case draw < 7:
-		m.did(d.file, d.Truncate(d.file.lengthen()), "ftruncate", d, d.file.largest)
+		m.did(d.file, d.Truncate(m.lengthen(d.file)), "ftruncate", d, d.file.largest)
 	case draw < 8:
-		m.did(d.file, unix.Fallocate(int(d.Fd()), 0, 0, d.file.lengthen()), "fallocate", d, d.file.largest)
+		m.did(d.file, unix.Fallocate(int(d.Fd()), 0, 0, m.lengthen(d.file)), "fallocate", d, d.file.largest)
 	case d.appends:
 		token := m.token()
-		d.file.lengthen()
 		if _, err := d.WriteString(token); m.did(d.file, err, "append", d, token) {
 			d.pending = append(d.pending, token)
 			d.file.appends[token] = false
@@ -286,7 +286,6 @@ func (m *contentsModel) writeUnderLock(d *modelDescriptor) {
 func (m *contentsModel) rewrite() {
 	d := m.openWith(&m.log, os.O_WRONLY|os.O_TRUNC)
 	token := m.token()
-	m.log.lengthen()
 	if d == nil || !m.writeSlot(d, 0, token, false) {
 		return
 	}

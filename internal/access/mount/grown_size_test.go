@@ -121,7 +121,7 @@ func wantEachAppendAtOpen(t *testing.T, pathOf func(log *os.File) string) {
 
 func TestAnOpenLogGrowsForSendfileAlone(t *testing.T) {
 	log, _ := appendedElsewhere(t, os.O_RDONLY)
-	if !comesTrue(time.Minute, func() bool { return sendable(t, log) > len("first;") }) {
+	if !comesTrue(10*time.Second, func() bool { return sendable(t, log) > len("first;") }) {
 		t.Error("sendfile still stops at the old end")
 	}
 }

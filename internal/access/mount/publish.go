@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -21,7 +22,10 @@ func (f *fileSystem) publish(ctx context.Context, n *node, replaces bool) error 
 			return err
 		}
 	}
-	return f.reportOrphanedLoss(n)
+	if replaces {
+		return f.reportOrphanedLoss(n, failsReplacing)
+	}
+	return f.reportOrphanedLoss(n, failsRenaming)
 }
 
 // publishedWith returns all nodes of a file. Of a directory, it returns the files below it whose save has failed.
@@ -92,38 +96,92 @@ func (f *fileSystem) loseMapped(n *node, by author, cause error) {
 	f.forgetPagesSoon(n) // The kernel keeps them although their write has failed.
 }
 
-// keepOrphan comes after a save has failed that no call waits for. It copies the draft to the home. The caller holds n's lock.
+// keepOrphan comes after a save has failed that no call waits for. The caller holds n's lock.
 func (f *fileSystem) keepOrphan(n *node, cause error) {
-	f.mu.Lock()
-	f.noteOrphanedLoss(n)
-	at := n.path()
-	f.mu.Unlock()
-	log := f.Logger.With("path", at, "error", cause)
-	if d := n.draft; d != nil && !d.doomed && d.mapped {
-		dir, err := keepDraft(f.scratch.home, cause.Error(), at, io.NewSectionReader(draftReader{f.life, d}, 0, d.size))
-		if err != nil {
-			discardKept(f.scratch.home, dir)
-			dir = "nowhere: " + err.Error()
-		}
-		log = log.With("kept", dir)
+	f.Logger.Error("a file was not saved after its last close", "path", f.pathOf(n), "error", cause)
+	if d := n.draft; d != nil && d.mapped {
+		f.keepCopy(n, cause)
 	}
-	log.Error("a file was not saved after its last close")
-}
-
-// noteOrphanedLoss records that n's file has lost writes after their descriptor's last close. The caller holds mu.
-func (f *fileSystem) noteOrphanedLoss(n *node) {
-	if n.info.ID != 0 {
-		f.orphanedLosses[n.info.ID] = struct{}{}
-	}
-}
-
-// reportOrphanedLoss fails once after such a loss.
-func (f *fileSystem) reportOrphanedLoss(n *node) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if _, lost := f.orphanedLosses[n.info.ID]; !lost {
+	f.noteOrphanedLoss(n, failsSyncing)
+}
+
+// keepIfBystander comes before n's draft is dropped for a lost lock, with which its writers may have had nothing to do. The caller holds n's lock.
+func (f *fileSystem) keepIfBystander(n *node) {
+	f.mu.Lock()
+	d := n.draft
+	isBystander := d != nil && slices.ContainsFunc(d.fences, (*fileLock).lost) && !d.locked && len(d.holders)+len(d.employers) == 0
+	f.mu.Unlock()
+	if isBystander {
+		f.keepCopy(n, client.ErrLockLost)
+	}
+}
+
+// keepCopy copies n's draft to the home, if that has room. The caller holds n's lock.
+func (f *fileSystem) keepCopy(n *node, cause error) {
+	d, home, at := n.draft, f.TempDir, f.pathOf(n)
+	if d.doomed || d.isBare() || home == "" {
+		return
+	}
+	var dir string
+	err := f.scratch.checkRoom(d.size)
+	if err == nil {
+		dir, err = keepDraft(home, "Writes to an open file were not saved: "+cause.Error(), at, io.NewSectionReader(draftReader{f.life, d}, 0, d.size))
+	}
+	if err != nil {
+		discardKept(home, dir)
+		f.Logger.Error("no copy of unsaved writes could be kept", "path", at, "error", err)
+		return
+	}
+	f.Logger.Error("a copy of unsaved writes is kept", "path", at, "in", dir)
+}
+
+// An orphanedLoss is one whose handle has ended, perhaps before its program heard of it: a close may be that of a
+// process's exit, or a shell's. It is reported once, to the next call on its file that is at least that much at risk.
+type orphanedLoss int
+
+const (
+	failsReplacing orphanedLoss = iota + 1
+	failsRenaming
+	failsSyncing
+)
+
+// noteRelease comes before a handle ends, and leaves what it has not heard of to its file. The caller holds mu.
+func (f *fileSystem) noteRelease(n *node, id uint64) {
+	h := f.handles[id]
+	switch told, dropped := n.dropped[id]; {
+	case !dropped || told:
+	case !h.closeFailed:
+		f.noteOrphanedLoss(n, failsSyncing)
+	case !h.appends && (h.created || n.info.Size == 0): // It has no whole version to go back to.
+		f.noteOrphanedLoss(n, failsRenaming)
+	default:
+		f.noteOrphanedLoss(n, failsReplacing)
+	}
+}
+
+// noteOrphanedLoss records one of n's file. The caller holds mu.
+func (f *fileSystem) noteOrphanedLoss(n *node, loss orphanedLoss) {
+	if file := inode(&n.info); !n.isNew {
+		f.orphanedLosses[file] = max(f.orphanedLosses[file], loss)
+	}
+}
+
+// reportOrphanedLoss fails if n's file has one for such a call, and takes that as told.
+func (f *fileSystem) reportOrphanedLoss(n *node, call orphanedLoss) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.orphanedLosses) == 0 || f.orphanedLosses[inode(&n.info)] < call {
 		return nil
 	}
-	delete(f.orphanedLosses, n.info.ID)
+	delete(f.orphanedLosses, inode(&n.info))
 	return errDropped
+}
+
+// forgetOrphanedLoss comes after a program has written n's file anew. The caller holds mu.
+func (f *fileSystem) forgetOrphanedLoss(n *node) {
+	if len(f.orphanedLosses) > 0 {
+		delete(f.orphanedLosses, inode(&n.info))
+	}
 }

@@ -10,7 +10,6 @@ import (
 
 // beside has registers in a tree that is never quiet, so that the leases there are partial. One
 // is written all the time. The others rest for long enough to be covered, and then have a burst.
-// Each has one writer, since a rewrite that another machine overtakes may fail.
 var beside = workload{
 	name:    "beside",
 	prepare: prepareBeside,
@@ -38,5 +37,5 @@ func useBeside(w *worker) {
 	index := w.random.IntN(len(besideRegisters))
 	r := besideRegisters[index]
 	hasBurst := index == 0 || period(time.Second)%20 == int64(10*(index-1))
-	w.access(r, r.names[0], hasBurst && machines[index] == w.Machine)
+	w.access(r, r.names[0], hasBurst && w.oneIn(4))
 }

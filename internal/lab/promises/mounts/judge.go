@@ -76,7 +76,8 @@ func (j *judge) judgeProgress(c *crew, stuck []string) {
 // judgeFailures demands that a live mount fail a call only where the documents say so.
 // The failures of commands are for their own workloads to judge.
 func (j *judge) judgeFailures(record []event) {
-	r := j.rule("patience: a call fails only for a dead mount, a lost race, lock or lease")
+	patience := j.rule("patience: a call fails only for a dead mount, a lost race, lock or lease")
+	bystanders := j.rule("patience: a call does not fail for another program's lost lock")
 	fenced := map[string][]moment{}
 	for _, m := range machines {
 		fenced[m.Name] = j.timesOfLostLocks(m)
@@ -84,8 +85,12 @@ func (j *judge) judgeFailures(record []event) {
 	for _, e := range record {
 		const slack = moment(20 * time.Millisecond) // The log's clock is another.
 		isDuring := func(at moment) bool { return e.Start-slack <= at && at <= e.End+slack }
-		lostLock := e.Errno == syscall.EIO && (e.Granted != 0 || slices.ContainsFunc(fenced[e.Machine], isDuring))
+		lostLock := e.Errno == syscall.EIO && e.Granted != 0
 		lostLease := e.Errno == syscall.EIO && slices.ContainsFunc(j.kept[e.Machine], func(k keptChanges) bool { return k.at < e.End })
+		r := patience
+		if e.Errno == syscall.EIO && slices.ContainsFunc(fenced[e.Machine], isDuring) {
+			r = bystanders
+		}
 		r.check(e.Errno == 0 || e.mountDied() || lostRace(e) || lostLock || lostLease, "%v", e)
 	}
 }
@@ -118,7 +123,7 @@ func readKept(home string) (all []keptChanges) {
 	for _, list := range lists {
 		text, _ := os.ReadFile(list)
 		info, err := os.Stat(list)
-		if err != nil {
+		if err != nil || strings.HasPrefix(string(text), "Writes to an open file") { // Those were not deferred, and excuse nothing.
 			continue
 		}
 		k := keptChanges{at: now() - moment(time.Since(info.ModTime())), copies: map[string]string{}}
