@@ -161,14 +161,18 @@ func (t *pastTree) entry(ctx context.Context, name string) (*Info, error) {
 	switch {
 	case err == nil:
 		t.entries[name] = &info
-	case errors.Is(err, ErrNotExist), errors.Is(err, ErrNotDir), errors.Is(err, ErrPermission), errors.Is(err, ErrExpired), errors.Is(err, ErrUnprotected):
+	case errors.Is(err, ErrNotExist), errors.Is(err, ErrNotDir), errors.Is(err, ErrPermission), errors.Is(err, ErrUnprotected):
 		t.entries[name] = nil
-		t.expired = t.expired || errors.Is(err, ErrExpired)
+	case isNoLongerKept(err):
+		t.entries[name] = nil
+		t.expired = true
 	default:
 		return nil, err
 	}
 	return t.entries[name], nil
 }
+
+func isNoLongerKept(err error) bool { return errors.Is(err, ErrExpired) || errors.Is(err, ErrLostHistory) }
 
 // inherited returns the version that a path held when the history split, if by the
 // counters there was one and x came after it. Otherwise it returns nil.
@@ -264,6 +268,9 @@ func (t *pastTree) preload(ctx context.Context, dir string) error {
 		return err
 	}
 	for child, err := range t.List(ctx, dir) {
+		if isNoLongerKept(err) { // as entry will find for each
+			return nil
+		}
 		if err != nil {
 			return err
 		}

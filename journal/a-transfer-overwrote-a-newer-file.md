@@ -9,4 +9,4 @@ Date: 2027-01-09. Status: fixed.
 **Fix.** In `put`, such a step carries the version that it was chosen for, and is chosen again if that is gone. A plain overwrite is right whatever it finds, and has no condition.
 `get` looks again just before its rename. A local disk has no conditional rename, so two system calls stay between the look and the step.
 
-**Test.** `put-update-overwrites-a-newer-save`, `get-update-overwrites-a-newer-edit`, `TestAPutLeavesAloneWhatAColleagueSavesMeanwhile`.
+**Test.** `put-update-overwrites-a-newer-save`, `get-update-overwrites-a-newer-edit`, `put-gives-a-colleagues-save-an-old-time-and-mode`, `TestAPutLeavesAloneWhatAColleagueSavesMeanwhile`.

@@ -93,11 +93,21 @@ func (a *app) entryFields(info *client.Info) []field {
 		{"type", typeNames[info.Mode.Type()]},
 		{"target", info.Target},
 		{"size", info.Size},
-		{"mode", fmt.Sprintf("%04o", info.Mode.Perm())},
+		{"mode", octalMode(info.Mode)},
 		{"modified", a.zone.Local(info.ModTime).Format(time.RFC3339Nano)},
 		{"writer", info.Writer},
 		{"version", strconv.FormatUint(info.Version, 10)}, // too large for a JSON number
 	}
+}
+
+func octalMode(mode fs.FileMode) string {
+	special := 0
+	for i, bit := range []fs.FileMode{fs.ModeSticky, fs.ModeSetgid, fs.ModeSetuid} {
+		if mode&bit != 0 {
+			special |= 1 << i
+		}
+	}
+	return fmt.Sprintf("%o%03o", special, uint32(mode.Perm()))
 }
 
 func (a *app) list(ctx context.Context, c *client.Client, arg string, describe func(*client.Info) listLine) (lines []listLine, err error) {

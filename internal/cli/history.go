@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"strconv"
@@ -18,7 +19,22 @@ func init() { register(groupHistory, newLog, newDiff, newRestore) }
 
 // atFlag lets a command read the past, through tree or view.
 func (a *app) atFlag(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&a.at, "at", "", "as of this `epoch or snapshot`, as log and snapshot list show them")
+	cmd.Flags().Var((*moment)(&a.at), "at", "as of this `epoch or snapshot`, as log and snapshot list show them")
+}
+
+// A moment is a flag that names an epoch or a snapshot. An unset variable in a script must not make it the present.
+type moment string
+
+func (m *moment) String() string { return string(*m) }
+
+func (m *moment) Type() string { return "string" }
+
+func (m *moment) Set(text string) error {
+	if text == "" {
+		return errors.New("it names no epoch or snapshot")
+	}
+	*m = moment(text)
+	return nil
 }
 
 // A tree is the present one, or a view.
@@ -149,8 +165,8 @@ device has no keys to. The cost follows what changed, not the size of the tree.`
 			})
 		},
 	}
-	cmd.Flags().StringVar(&from, "from", "", "the earlier `epoch or snapshot`")
-	cmd.Flags().StringVar(&to, "to", "", "the later `epoch or snapshot` (default: now)")
+	cmd.Flags().Var((*moment)(&from), "from", "the earlier `epoch or snapshot`")
+	cmd.Flags().Var((*moment)(&to), "to", "the later `epoch or snapshot` (default: now)")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON object a line")
 	cmd.MarkFlagRequired("from")
 	return cmd

@@ -110,12 +110,16 @@ func (pl *pipeline) isStaleRemoval(changes []format.Change, asked time.Time) boo
 		return false
 	}
 	return slices.ContainsFunc(changes, func(h format.Change) bool {
+		if h.Action == format.Rename { // its own condition is on what it moves, and not on what it replaces
+			guardsTarget := func(g format.Change) bool { return g.If != format.Always && slices.Equal(g.Path, h.To) }
+			return !slices.ContainsFunc(changes, guardsTarget)
+		}
 		removals := []format.Action{format.Remove, format.RemoveFile, format.RemoveTree}
 		return h.If == format.Always && slices.Contains(removals, h.Action)
 	})
 }
 
-var errWithdrawn = fmt.Errorf("%w: it is a removal that got no answer in time", ErrNotSaved)
+var errWithdrawn = fmt.Errorf("%w: it is a removal or a rename that got no answer in time", ErrNotSaved)
 
 // withdraw ends an update for which withdrawsPending holds, and that cannot apply any more. The mutex is held.
 func (pl *pipeline) withdraw(p *PendingUpdate) {

@@ -13,6 +13,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // A slowLink delivers 20 Mbit/s over all of a device's connections together, unless it is told otherwise.
@@ -183,13 +184,24 @@ func TestADeviceThatReplaysEverythingKeepsUpOnASlowLink(t *testing.T) {
 	}
 }
 
-// Each writer adds about 200 KB a second, which is under the floor of its ration.
-// The link carries that of five, so each of Dave's saves takes longer than the last. That is a limit: see
-// journal/a-user-starved-a-replaying-device.md. He must hold nobody up, and catch up on the same link once they stop.
+func TestManyLightWritersDoNotLeaveAReplayingDeviceBehind(t *testing.T) {
+	openbug.Expect(t)
+	if fallsBehindLightWriters(t) {
+		openbug.Shown(t, "a save of dave's got no answer in time")
+	}
+}
+
 func TestAReplayingDeviceThatLightWritersLeaveBehindCatchesUp(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes many seconds to fall behind")
 	}
+	t.Log("dave has fallen behind:", fallsBehindLightWriters(t))
+}
+
+// fallsBehindLightWriters reports whether Dave does. Each writer adds about 200 KB a second, which is under the floor
+// of its ration. The link carries that of five, so each of Dave's saves takes longer than the last: see
+// journal/a-user-starved-a-replaying-device.md. He must hold nobody up, and catch up on the same link once they stop.
+func fallsBehindLightWriters(t *testing.T) (isBehind bool) {
 	const attackTime, mostWait = 2 * time.Minute, 20 * time.Second
 	var writers []string
 	for i := range 20 {
@@ -224,6 +236,7 @@ func TestAReplayingDeviceThatLightWritersLeaveBehindCatchesUp(t *testing.T) {
 	for ctx.Err() == nil {
 		_, err := dave.WriteFile(within(t, mostWait), "/dave", []byte("x"))
 		if errors.Is(err, context.DeadlineExceeded) {
+			isBehind = true
 			break
 		}
 		must(t, "dave saves", err)
@@ -233,6 +246,7 @@ func TestAReplayingDeviceThatLightWritersLeaveBehindCatchesUp(t *testing.T) {
 	stop()
 	running.Wait()
 	wantToCatchUp(t, dave)
+	return isBehind
 }
 
 // wantToCatchUp demands that a device has no alarm, and reads what a colleague has saved in /last.

@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // A stallWatcher is a device's log. It calls itself when the device stalls for a spot check.
@@ -22,12 +23,23 @@ func (stalled stallWatcher) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// On 2 Mbit/s, one of Mallory's epochs takes longer to arrive than a spot check may last. That is a limit: see
-// journal/a-user-can-stall-a-device-through-its-spot-checks.md. Dave must hold nobody up, and go on once his link allows.
+func TestAUserCannotStallADeviceThroughItsSpotChecks(t *testing.T) {
+	openbug.Expect(t)
+	if stallsThroughSpotChecks(t) {
+		openbug.Shown(t, "dave's device finishes nothing, and blames honest servers")
+	}
+}
+
 func TestADeviceThatItsSpotChecksHaveStalledGoesOn(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a stall takes a minute to begin")
 	}
+	t.Log("dave has stalled:", stallsThroughSpotChecks(t))
+}
+
+// stallsThroughSpotChecks reports whether Dave does. On 2 Mbit/s, one of Mallory's epochs takes longer to arrive than a spot check may
+// last: see journal/a-user-can-stall-a-device-through-its-spot-checks.md. He must hold nobody up, and go on once his link allows.
+func stallsThroughSpotChecks(t *testing.T) bool {
 	c := inproc.Start(t, 1, "alice", "bob", "carol", "dave", "mallory")
 	mallory := c.Client("mallory")
 	checks := largeWitness(t, mallory)
@@ -52,9 +64,9 @@ func TestADeviceThatItsSpotChecksHaveStalledGoesOn(t *testing.T) {
 	attack(ctx, &running, mallory, checks)
 	<-ctx.Done()
 	running.Wait()
-	t.Log("dave has stalled:", ctx.Err() == context.Canceled)
 	_, err = c.Client("alice").WriteFile(within(t, patience), "/last", []byte("last"))
 	must(t, "alice saves while dave is stalled", err)
 	link.widen()
 	wantToCatchUp(t, dave)
+	return ctx.Err() == context.Canceled
 }

@@ -5,3 +5,6 @@
 go build -C "$(dirname "$0")/../promises/cluster" -o $T/recorder . || exit 2
 PATH=$PATH:/usr/sbin:/sbin TMPDIR=$T unshare --net --mount $T/recorder -program "$FG" \
   -safety -profile three -only kill,pause,cut,kill-all -time 15s
+code=$?
+[ $code != 3 ] || exit 77 # some calls were left unjudged
+exit $code

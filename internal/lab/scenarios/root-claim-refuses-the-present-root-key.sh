@@ -3,6 +3,7 @@
 # just now, and runs "root claim". That says that the present root key "is none of this file system's root keys", since "invite"
 # prints the charter that the colleague's home last saw, and the claim goes by that alone.
 # CONTROL=1: the colleague reads something first.
+# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && as bob ls / || exit 2
 as alice root replace root $T/new-root-key >/dev/null 2>&1 || exit 2

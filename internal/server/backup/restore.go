@@ -54,7 +54,7 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	scratch := options(data, scratchLedger)
 	scratch.Blocks = coldBlocksIn(source)
 	defer os.RemoveAll(scratch.Dir)
-	l, err := j.openCopy(scratch)
+	l, err := j.openCopy(ctx, scratch)
 	if err != nil {
 		return s, err
 	}
@@ -163,7 +163,7 @@ func CheckRestored(data string) error {
 }
 
 // openCopy copies the backup's ledger and opens the copy, since opening a ledger writes to it.
-func (j *Job) openCopy(to ledger.Options) (*ledger.Ledger, error) {
+func (j *Job) openCopy(ctx context.Context, to ledger.Options) (*ledger.Ledger, error) {
 	finished, err := j.finishedLedger()
 	if err != nil {
 		return nil, fmt.Errorf("%s holds no finished backup: %w", j.Dir, err)
@@ -174,7 +174,7 @@ func (j *Job) openCopy(to ledger.Options) (*ledger.Ledger, error) {
 	if err := os.CopyFS(to.Dir, os.DirFS(finished.Dir)); err != nil {
 		return nil, fmt.Errorf("copying %s: %w", finished.Dir, err)
 	}
-	l, err := ledger.Open(to, j.Genesis)
+	l, err := j.openOrSalvage(ctx, to)
 	if err != nil {
 		return nil, fmt.Errorf("opening a copy of %s: %w", finished.Dir, err)
 	}

@@ -20,7 +20,7 @@ func (c *cooler) loseWarmEpochs(numbers ...uint64) {
 }
 
 func TestLostEpochsExpireBesideAColdSnapshot(t *testing.T) {
-	seeds(t, 2, func(w *wanderer) {
+	seeds(t, 8, func(w *wanderer) {
 		c := newCooler(w)
 		c.work(false)
 		c.snapshot(0, c.update(fx.Do(format.MakeDir, "gone"), c.write("gone/file"), fx.Do(format.MakeDir, "gone/moved"), c.write("gone/moved/file")))
@@ -38,9 +38,8 @@ func TestLostEpochsExpireBesideAColdSnapshot(t *testing.T) {
 
 		c.work(false)
 		c.limit(ledger.Limits{Horizon: c.Size()})
-		for range 8 { // so that the bridges are merged too
-			c.update(c.write("new/moved/file"))
-			fx.Must(0, c.Checkpoint(unpaced))
+		for range 12 { // so that the bridges are merged too
+			c.work(false)
 			c.cool(c.Size())
 		}
 		if !c.Lack().IsZero() {

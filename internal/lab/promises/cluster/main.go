@@ -78,6 +78,7 @@ func main() {
 		fmt.Printf("%s on %d cores\n", machineLoad(), runtime.NumCPU())
 	}
 	report := judge(dir)
+	isUndecided := report.isBroken(ruleDecided)
 	if *safety {
 		report.keepOnly(safetyRules)
 	}
@@ -90,6 +91,9 @@ func main() {
 	case !complete:
 		fmt.Printf("INCOMPLETE. The record, the logs and the disks are in %s\n", dir)
 		os.Exit(2)
+	case isUndecided:
+		fmt.Printf("UNDECIDED: some calls could not be judged. The record, the logs and the disks are in %s\n", dir)
+		os.Exit(3)
 	case *keep || *again != "":
 		fmt.Printf("HELD. The record is in %s\n", dir)
 	default:

@@ -103,13 +103,11 @@ func (r *report) keepOnly(rules []string) {
 	maps.DeleteFunc(r.tallies, func(rule string, _ *tally) bool { return !slices.Contains(rules, rule) })
 }
 
-func (r *report) broken() bool {
-	for _, t := range r.tallies {
-		if len(t.violations) > 0 {
-			return true
-		}
-	}
-	return false
+func (r *report) broken() bool { return slices.ContainsFunc(r.rules, r.isBroken) }
+
+func (r *report) isBroken(rule string) bool {
+	t := r.tallies[rule]
+	return t != nil && len(t.violations) > 0
 }
 
 // text shows up to some examples of each rule's violations.
