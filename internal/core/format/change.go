@@ -115,6 +115,7 @@ const (
 	TooManyNames // the file has MaxNames already
 	OverQuota    // it would take a directory or a user past a limit
 	Purged       // an administrator has had those contents erased
+	Barred       // an administrator has begun to purge those contents
 	statuses
 )
 
@@ -127,6 +128,7 @@ var statusNames = [...]string{
 	"it would make a path more than 256 names deep",
 	"another device has a lease there", "locked by another owner", "the lock or lease was lost",
 	"too many links", "quota exceeded", "an administrator has purged these contents",
+	"an administrator has begun to purge these contents",
 }
 
 func (s Status) String() string {
@@ -139,8 +141,12 @@ func (s Status) String() string {
 // A Result is the outcome of a counted structure.
 type Result struct {
 	Status Status
-	Change uint16 // which change was refused
+	Change uint16 // which change was refused; for OK, see KeepsScratch
 }
+
+// KeepsScratch is the result of an update that wrote scratch contents to a file which also has a name under
+// a plain rule. That file is not scratch, and servers keep all that the update wrote for the usual time.
+var KeepsScratch = Result{Status: OK, Change: 1}
 
 func (r *Result) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Status)
