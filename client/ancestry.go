@@ -172,7 +172,9 @@ func (t *pastTree) entry(ctx context.Context, name string) (*Info, error) {
 	return t.entries[name], nil
 }
 
-func isNoLongerKept(err error) bool { return errors.Is(err, ErrExpired) || errors.Is(err, ErrLostHistory) }
+func isNoLongerKept(err error) bool {
+	return errors.Is(err, ErrExpired) || errors.Is(err, ErrLostHistory)
+}
 
 // inherited returns the version that a path held when the history split, if by the
 // counters there was one and x came after it. Otherwise it returns nil.
