@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount"
 	"forkguard.dev/forkguard/internal/access/transfer"
 )
 
@@ -93,11 +94,21 @@ func (a *app) entryFields(info *client.Info) []field {
 		{"type", typeNames[info.Mode.Type()]},
 		{"target", info.Target},
 		{"size", info.Size},
-		{"mode", fmt.Sprintf("%04o", info.Mode.Perm())},
+		{"mode", octalMode(info.Mode)},
 		{"modified", a.zone.Local(info.ModTime).Format(time.RFC3339Nano)},
 		{"writer", info.Writer},
 		{"version", strconv.FormatUint(info.Version, 10)}, // too large for a JSON number
 	}
+}
+
+func octalMode(mode fs.FileMode) string {
+	special := 0
+	for i, bit := range []fs.FileMode{fs.ModeSticky, fs.ModeSetgid, fs.ModeSetuid} {
+		if mode&bit != 0 {
+			special |= 1 << i
+		}
+	}
+	return fmt.Sprintf("%o%03o", special, uint32(mode.Perm()))
 }
 
 func (a *app) list(ctx context.Context, c *client.Client, arg string, describe func(*client.Info) listLine) (lines []listLine, err error) {
@@ -304,11 +315,14 @@ func (a *app) applyRemoval(cmd *cobra.Command, removed []string, changes ...clie
 		if err := checkSlashes(ctx, c, removed...); err != nil {
 			return err
 		}
-		if mount := a.mounted.Load(); mount != nil {
-			if err := (*mount).CheckEarlier(ctx); err != nil {
+		if host := a.mounted.Load(); host != nil {
+			if err := (*host).CheckEarlier(ctx); err != nil {
 				return fmt.Errorf("nothing is removed or moved, as the mount could not save earlier changes (%v): "+
 					"see forkguard status, and then run sync on the mounted folder", err)
 			}
+		} else if err := mount.Unreported(a.home); err != nil {
+			return fmt.Errorf("nothing is removed or moved, as a mount could not save earlier changes (%v): "+
+				"deal with what is kept there, and then remove that folder", err)
 		}
 		return c.ApplyInParts(ctx, changes...)
 	})

@@ -42,6 +42,7 @@ func (f *fileSystem) learn(n *node, found *client.Info, began uint64) {
 		changed := n.info.ChangeTime
 		n.info.Mode, n.info.Links = found.Mode, found.Links
 		n.info.UID, n.info.GID = found.UID, found.GID
+		n.takeVisibleXattrs(found.Xattrs)
 		apply(&n.info, n.unsaved, changed)
 		n.noteVersion(found)
 		return
@@ -52,7 +53,7 @@ func (f *fileSystem) learn(n *node, found *client.Info, began uint64) {
 		n.noteSize(found.Size)
 		n.file = nil
 	}
-	id := cmp.Or(found.ID, n.info.ID) // The overlay does not learn the IDs of new entries.
+	id := cmp.Or(found.ID, n.info.ID) // The read may be from before a deferred creation was saved.
 	n.info = *found
 	n.info.ID = id
 	n.checked = time.Now()
