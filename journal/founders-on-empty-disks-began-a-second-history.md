@@ -11,4 +11,4 @@ The file is beside the key, since `data/` is often chosen or mounted after `node
 It believes no introduction: its policy is the genesis, whose administrator may have been revoked. So it may need a `join` line.
 A copy of the whole folder from before the first start still looks new.
 
-**Tests.** `founders-in-a-destroyed-zone-start-a-second-history`, `TestOnlyANewKeyProvesThatANodeNeverRan`.
+**Tests.** `founders-in-a-destroyed-zone-start-a-second-history`, `rebuild-from-a-backup-starts-an-empty-history`, `TestOnlyANewKeyProvesThatANodeNeverRan`.

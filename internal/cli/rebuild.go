@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -114,14 +113,7 @@ func describeRebuild(s *rebuild.Survey) []byte {
 			fmt.Fprintf(&out, "loses: later updates, which node %d's log no longer holds, nor any of these ledgers\n", site.Node.ID)
 		}
 	}
-	var leftOut []format.NodeID
-	for _, n := range s.Plan.Nodes {
-		isNamed := slices.ContainsFunc(s.Sites, func(site *rebuild.Site) bool { return site.Node.ID == n.ID })
-		if n.State != format.NodeRemoved && !isNamed && !slices.Contains(s.Plan.Voters, n.ID) {
-			leftOut = append(leftOut, n.ID)
-		}
-	}
-	if len(leftOut) > 0 {
+	if leftOut := s.Plan.LeftOut; len(leftOut) > 0 {
 		fmt.Fprintf(&out, "loses: whatever only nodes %v have\n", leftOut)
 	}
 	fmt.Fprintf(&out, "voters: %v\n", s.Plan.Voters)

@@ -314,6 +314,23 @@ func (c *Counter) Get(ctx context.Context, h format.Hash) ([]byte, error) {
 	return block, c.store.pace(ctx, len(block)+readCost)
 }
 
+// IsLostWithout reports whether all nodes but some have answered, and none of them has a block.
+func (s *Store) IsLostWithout(ctx context.Context, h format.Hash, gone []format.NodeID) bool {
+	const patience = 500 * time.Millisecond // for a block that is changing hands
+	brief, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if _, err := s.Get(brief, h); err == nil {
+		return false
+	}
+	c, err := s.newCounter(ctx)
+	if err != nil {
+		return false
+	}
+	health, err := c.Count(ctx, []format.Hash{h})
+	mayReturn := func(id format.NodeID) bool { return !slices.Contains(gone, id) }
+	return err == nil && health[0] == Lost && !slices.ContainsFunc(c.Absent(), mayReturn)
+}
+
 // Rescue has every node keep those of some lost blocks that are still in its caches. Readers
 // would get them from there for a while, and then lose them for good.
 func (c *Counter) Rescue(ctx context.Context, hs []format.Hash) {

@@ -286,7 +286,7 @@ func (f *Frontend) advanceVouched(now time.Time) bool {
 // would accept them under the policy at that head.
 func (f *Frontend) setVouched(vouches []format.Vouch) bool {
 	vouched := &ledger.Vouched{Size: vouches[len(vouches)-1].Size}
-	h, err := f.Ledger.Header(vouched.Size - 1)
+	h, err := f.Ledger.WarmHeader(vouched.Size - 1) // a cold one has expired or has later vouches, and the mutex is held
 	if err != nil {
 		return false
 	}

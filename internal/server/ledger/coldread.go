@@ -29,6 +29,10 @@ type sharedPast struct {
 	floor     atomic.Uint64                    // Prune has deleted nothing from this checkpoint on
 }
 
+// ErrLeftOut is for a block that only nodes can have which a rebuild has left out. Clients are told that it is
+// lost. It is not ErrLost, since those nodes may rejoin, and nothing that the block names may be freed.
+var ErrLeftOut = errors.New("a block of old history went with the nodes that a rebuild has left out")
+
 // errColdLost is ErrLost for a block.
 var errColdLost = fmt.Errorf("%w: %w", ErrLost, cold.ErrLost)
 
@@ -104,7 +108,7 @@ func coldRecord(h cold.History, size uint64, from []byte, v codec.Value) (k []by
 
 // Header returns that of an epoch.
 func (l *Ledger) Header(number uint64) (format.Header, error) {
-	header, err := l.warmHeader(number)
+	header, err := l.WarmHeader(number)
 	if !isElsewhere(err) {
 		return header, err
 	}

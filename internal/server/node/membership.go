@@ -55,6 +55,7 @@ type membershipRecord struct {
 	committed   raftlog.CommittedVoters
 	committedIn rebuild.ID
 	mustHear    []format.NodeID // see raftlog.Config.MustHear
+	leftOut     []format.NodeID // by the last rebuild, and have not called since
 	// retired had been removed before a restore, which makes them active again. They may be gone at the next one.
 	retired []format.NodeID
 }
@@ -80,6 +81,7 @@ func (r *membershipRecord) Code(c *codec.Coder) {
 		r.committed.Code(c)
 		codec.Uint(c, &r.committedIn)
 		codec.Each(c, &r.mustHear, format.MaxNodes, codec.Uint)
+		codec.Each(c, &r.leftOut, format.MaxNodes, codec.Uint)
 	}
 	if version > 1 && c.More(len(r.retired) > 0) {
 		codec.Each(c, &r.retired, format.MaxNodes, codec.Uint)
@@ -247,6 +249,7 @@ func (m *membership) adopt(plan rebuild.Plan) error {
 	m.saved.nodes = plan.Nodes
 	m.saved.listed = plan.Listed
 	m.saved.voters = plan.Voters
+	m.saved.leftOut = plan.LeftOut
 	m.saved.committed = raftlog.CommittedVoters{}
 	m.saved.mustHear = nil
 	m.saved.join = m.join
@@ -329,6 +332,26 @@ func (m *membership) mustHear() []format.NodeID {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.saved.mustHear
+}
+
+// leftOut returns the nodes that the last rebuild has done without, and that have neither come back nor been removed.
+func (m *membership) leftOut() []format.NodeID {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(m.saved.leftOut), func(id format.NodeID) bool {
+		return int(id) >= len(m.saved.nodes) || m.saved.nodes[id].State == format.NodeRemoved
+	})
+}
+
+// noteCall is told of a caller from this cluster. It leaves the file to retry.
+func (m *membership) noteCall(key format.PublicKey) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	isCaller := func(id format.NodeID) bool { return int(id) < len(m.saved.nodes) && m.saved.nodes[id].Key == key }
+	if slices.ContainsFunc(m.saved.leftOut, isCaller) {
+		m.saved.leftOut = slices.DeleteFunc(slices.Clone(m.saved.leftOut), isCaller)
+		m.dirty = true
+	}
 }
 
 // mayHaveRun reports whether the node may have had a part in some history.

@@ -275,6 +275,9 @@ func (n *Node) serve(conn *wire.Conn) {
 	if isNode {
 		conn.Trust()
 	}
+	if isNode && conn.Realm == n.endpoint.Realm {
+		n.membership.noteCall(conn.Peer)
+	}
 	switch {
 	case slices.Contains(frontend.Services, conn.Service):
 		n.Frontend().Serve(conn)

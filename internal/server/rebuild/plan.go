@@ -16,6 +16,7 @@ type Plan struct {
 	// A rebuild cannot amend the policy, since only an administrator can sign for that.
 	Listed, Nodes []format.Node
 	Voters        []format.NodeID
+	LeftOut       []format.NodeID // have not been removed, and are taken for lost
 }
 
 // A Fate is what a Plan does with one node's ledger.
@@ -51,5 +52,8 @@ func (o *Order) Code(c *codec.Coder) {
 	codec.Uint(c, &o.Fate)
 	if o.Fate > SetAside {
 		c.Fail("an unknown fate")
+	}
+	if c.More(len(o.LeftOut) > 0) {
+		codec.Each(c, &o.LeftOut, format.MaxNodes, codec.Uint)
 	}
 }

@@ -195,7 +195,7 @@ func PlanAlone(backup Report) Plan {
 	if len(members) == 1 {
 		cluster = NewCluster(backup.LastWorking)
 	}
-	return Plan{cluster, backup.Head, backup.Policy, backup.Listed, backup.present(), raftlog.FirstVoters(backup.Listed)}
+	return Plan{cluster, backup.Head, backup.Policy, backup.Listed, backup.present(), raftlog.FirstVoters(backup.Listed), nil}
 }
 
 // present returns the policy's nodes, at the addresses at which the reporting node calls them.
@@ -230,7 +230,14 @@ func (s *Survey) makePlan(source format.Node, has Report) error {
 		}
 	}
 	slices.Sort(voters)
-	s.Plan = Plan{NewCluster(replaced...), has.Head, has.Policy, has.Listed, nodes, voters}
+	var leftOut []format.NodeID
+	for _, n := range nodes {
+		isNamed := slices.ContainsFunc(s.Sites, func(site *Site) bool { return site.Node.ID == n.ID })
+		if n.State != format.NodeRemoved && !isNamed && !slices.Contains(voters, n.ID) {
+			leftOut = append(leftOut, n.ID)
+		}
+	}
+	s.Plan = Plan{NewCluster(replaced...), has.Head, has.Policy, has.Listed, nodes, voters, leftOut}
 	return nil
 }
 
