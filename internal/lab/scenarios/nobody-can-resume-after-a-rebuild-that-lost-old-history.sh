@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Five of six nodes are destroyed, and the cluster is rebuilt from the sixth, which lacks the last save and some blocks of cold history.
 # The administrator has an alarm, and must be able to resume before she has removed the lost nodes. CONTROL=1: the history is still warm.
-# Open bug: expected to fail.
 . "$(dirname "$0")/runbook.bash"
 all="0 1 2 3 4 5" warm=1s
 [ -z "$CONTROL" ] || warm=1h

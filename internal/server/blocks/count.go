@@ -316,19 +316,20 @@ func (c *Counter) Get(ctx context.Context, h format.Hash) ([]byte, error) {
 
 // IsLostWithout reports whether all nodes but some have answered, and none of them has a block.
 func (s *Store) IsLostWithout(ctx context.Context, h format.Hash, gone []format.NodeID) bool {
-	const patience = 500 * time.Millisecond // for a block that is changing hands
-	brief, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if _, err := s.Get(brief, h); err == nil {
+	if _, here := s.Peek(h); here {
 		return false
 	}
 	c, err := s.newCounter(ctx)
 	if err != nil {
 		return false
 	}
-	health, err := c.Count(ctx, []format.Hash{h})
+	for range 2 { // one count may miss a block that is changing hands
+		if health, err := c.Count(ctx, []format.Hash{h}); err != nil || health[0] != Lost {
+			return false
+		}
+	}
 	mayReturn := func(id format.NodeID) bool { return !slices.Contains(gone, id) }
-	return err == nil && health[0] == Lost && !slices.ContainsFunc(c.Absent(), mayReturn)
+	return !slices.ContainsFunc(c.Absent(), mayReturn)
 }
 
 // Rescue has every node keep those of some lost blocks that are still in its caches. Readers

@@ -15,7 +15,7 @@ func expiredRefusal(err error) error {
 	if errors.Is(err, ledger.ErrExpired) {
 		return wire.ErrExpired
 	}
-	if errors.Is(err, ledger.ErrLost) || errors.Is(err, ledger.ErrLeftOut) {
+	if errors.Is(err, ledger.ErrLost) {
 		return wire.ErrLost
 	}
 	return err

@@ -29,9 +29,9 @@ type sharedPast struct {
 	floor     atomic.Uint64                    // Prune has deleted nothing from this checkpoint on
 }
 
-// ErrLeftOut is for a block that only nodes can have which a rebuild has left out. Clients are told that it is
-// lost. It is not ErrLost, since those nodes may rejoin, and nothing that the block names may be freed.
-var ErrLeftOut = errors.New("a block of old history went with the nodes that a rebuild has left out")
+// ErrLeftOut is ErrLost for a block that only nodes can have which a rebuild has left out.
+// It is not cold.ErrLost, since those nodes may rejoin, and nothing that the block names may be freed.
+var ErrLeftOut = fmt.Errorf("%w: it went with the nodes that a rebuild has left out", ErrLost)
 
 // errColdLost is ErrLost for a block.
 var errColdLost = fmt.Errorf("%w: %w", ErrLost, cold.ErrLost)
