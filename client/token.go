@@ -33,9 +33,9 @@ type TokenSpec struct {
 
 // A SharedKeysError refuses a token whose keys would open more than its directories. It is an [ErrInvalid].
 type SharedKeysError struct {
-	Dir     string   // which has no keys of its own
-	Zone    string   // the directory above it whose keys it has
-	Readers []string // of that one
+	Dir    string // which has no keys of its own
+	Zone   string // the directory above it whose keys it has
+	Remedy Rule   // gives Dir keys of its own, and changes nobody's rights
 }
 
 func (e *SharedKeysError) Unwrap() error { return ErrInvalid }
@@ -48,7 +48,9 @@ func (t *token) checkConfined(p *state.Policy) error {
 	for i, dir := range t.grant.Dirs {
 		if zone := p.Zone(dir); !needsZone(p, &t.grant, zone) {
 			names, _ := split(t.dirs[i])
-			return &SharedKeysError{t.dirs[i], "/" + strings.Join(names[:len(zone.Path)], "/"), namesOf(p, zone.Readers)}
+			remedy := publicRule(p, p.Rule(dir), t.dirs[i])
+			remedy.Readers = namesOf(p, zone.Readers)
+			return &SharedKeysError{t.dirs[i], "/" + strings.Join(names[:len(zone.Path)], "/"), remedy}
 		}
 	}
 	return nil
@@ -202,6 +204,9 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 	}
 	t.grant.Signature = c.key.Sign(t.grant.Claim(p.FS))
 	t.secrets, err = c.keys.wrapForToken(ctx, p, &t.grant)
+	if len(t.secrets) > format.MaxTokenKeys {
+		return nil, because(ErrInvalid, "a token can hold the keys of %d directories with readers of their own: choose narrower paths", format.MaxTokenKeys)
+	}
 	return t, err
 }
 

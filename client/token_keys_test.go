@@ -82,3 +82,9 @@ func TestAJobLosesAndRegainsADirectoryWithItsMaker(t *testing.T) {
 	running.reads("/team/out/f", "before")
 	bob.job(token).reads("/team/out/f", "before")
 }
+
+func TestNodesAdmitNoJobOfATokenWithYearsToRun(t *testing.T) {
+	cluster, _, bob, token := startForJobs(t, 1)
+	cluster.SetNodeClock(0, -2*client.MaxTokenTTL)
+	bob.job(token).isRefused("more than a year")
+}

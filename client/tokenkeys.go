@@ -209,12 +209,14 @@ func (c *Client) sendTokenKeys(ctx context.Context, p *state.Policy, tokens []fo
 		if len(keys) == 0 || slices.EqualFunc(keys, registered[i].TokenKeys, isSameKey) {
 			continue
 		}
-		change := &format.TokenChange{User: p.Devices[t.Maker].User, ID: t.ID(), Keys: keys}
-		update, err := c.device.Submit(ctx, func(*state.Policy) (device.Draft, error) { return device.Draft{Token: change}, nil })
-		if err != nil {
-			return err
+		for page, part := range slices.Collect(slices.Chunk(keys, format.TokenKeysPerPage)) {
+			change := &format.TokenChange{User: p.Devices[t.Maker].User, ID: t.ID(), Keys: part, Page: uint8(page)}
+			update, err := c.device.Submit(ctx, func(*state.Policy) (device.Draft, error) { return device.Draft{Token: change}, nil })
+			if err != nil {
+				return err
+			}
+			updates = append(updates, update)
 		}
-		updates = append(updates, update)
 	}
 	return nil
 }

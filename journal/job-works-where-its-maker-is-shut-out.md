@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 A new job starts from its token's policy, and a refused read ends its session, so no reply would ever tell it why. It now fetches the administrators' amendments after such a refusal, and fails only the reads that those bar.
 
-**Test.** `job-works-where-its-maker-is-shut-out`, `TestAJobLosesAndRegainsADirectoryWithItsMaker`.
+**Test.** `job-works-where-its-maker-is-shut-out`, `TestAJobStopsWhereItsMakerIsShutOutOnTheWay`, `TestAJobLosesAndRegainsADirectoryWithItsMaker`.

@@ -8,4 +8,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** The home notes the debt before any amendment that may change which keys a token needs. It is cleared once each working token's needs have been compared with the registry. The same call does that, or a repeated one, or the home's next command. It costs a synced file for each such amendment, and a read for every 32 users once any token has been made. If that home never works again, another administrator must run `rekey`, as the job's error says.
 
-**Test.** `jobs-get-no-keys-after-an-interrupted-revocation`, `jobs-get-no-keys-once-their-maker-is-a-reader-again`.
+**Test.** `TestJobsDoWhatTheirMakerCanAcrossChangesOfKeys`, `jobs-get-no-keys-after-an-interrupted-revocation`, `jobs-get-no-keys-once-their-maker-is-a-reader-again`.

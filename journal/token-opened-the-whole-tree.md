@@ -12,4 +12,4 @@ Two ways with no refusal were weighed and not built. Withholding epochs from job
 
 It costs this: scripts that make tokens for ordinary directories fail until they get the flag or an administrator's `rule set --readers`. A new cache's readers are a copy of those above it, and do not follow later edits of that rule, though groups do. Older tokens keep their keys until they are revoked and `rekey` is run.
 
-**Test.** `TestATokenGetsNoKeyThatOpensMoreThanItsDirectories`, and `TestTheTenCommands` for a cache.
+**Test.** `a-token-needs-a-directory-with-its-own-keys`, `TestATokenGetsNoKeyThatOpensMoreThanItsDirectories`, and `TestTheTenCommands` for a cache.

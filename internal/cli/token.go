@@ -148,9 +148,17 @@ own seal is acknowledged, and its note may then need a server to prove a fork.`,
 }
 
 func adviceOnSharedKeys(e *client.SharedKeysError) []string {
+	r := &e.Remedy
+	command := fmt.Sprintf("forkguard rule set %s --readers %s --writers %s", shellWord(r.Path), shellWord(strings.Join(r.Readers, ",")), shellWord(strings.Join(r.Writers, ",")))
+	if r.Scratch {
+		command += " --scratch"
+	}
+	if r.Protected {
+		command += " --protected"
+	}
 	return []string{
 		"An administrator can give it keys of its own while it is empty:",
-		"  forkguard rule set " + shellWord(e.Dir) + " --readers " + shellWord(strings.Join(e.Readers, ",")),
+		"  " + command,
 		"Or accept that with --shared-keys.",
 	}
 }

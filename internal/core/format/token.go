@@ -20,8 +20,14 @@ const (
 	MaxTokens    = 1024  // of one user
 	MaxScopeDirs = 16    // of one token
 	MaxScopeTags = 64    // in all of a token's paths together
-	MaxTokenKeys = 48    // that the registry keeps for one token; they must fit in one value
 	MaxTokenName = 128   // bytes in the name of a token or of a job
+
+	TokenKeysPerPage = 48 // they must fit in one value of the registry
+	MaxTokenKeyPages = 16
+	MaxTokenKeys     = MaxTokenKeyPages * TokenKeysPerPage // that the registry keeps for one token
+
+	// MaxTokenLife is how far ahead a token's expiry can be, in seconds: a leap year, and a day for wrong clocks.
+	MaxTokenLife = 367 * 24 * 3600
 )
 
 // FirstJob is the first of the DeviceIDs that name a job's slot, and no device.
@@ -189,21 +195,29 @@ func (s *Structure) Principal() DeviceID {
 // WrappedKeys are zones' secrets, wrapped to a token.
 type WrappedKeys []Grant
 
-func (k *WrappedKeys) Code(c *codec.Coder) { codec.List(c, (*[]Grant)(k), MaxTokenKeys) }
+func (k *WrappedKeys) Code(c *codec.Coder) { codec.List(c, (*[]Grant)(k), TokenKeysPerPage) }
 
 // A TokenChange makes one of a user's tokens, gives one new keys, or revokes one.
 type TokenChange struct {
 	User   UserID
 	Create *TokenGrant
 	ID     TokenID     // if Create is nil
-	Keys   WrappedKeys // replace those that the token was given before. With none, it is revoked
+	Keys   WrappedKeys // replace a page of those that the token was given before. With none, it is revoked
+	Page   uint8       // of the keys. One that is not full is the last
 }
 
 func (t *TokenChange) Code(c *codec.Coder) {
+	hasPage := t.Page > 0
+	if c.Mark(&hasPage); hasPage {
+		codec.Uint(c, &t.Page)
+	}
 	codec.Uint(c, &t.User)
 	codec.Option(c, &t.Create)
 	if t.Create == nil {
 		t.ID.Code(c)
 		t.Keys.Code(c)
+	}
+	if hasPage && (t.Page == 0 || t.Page >= MaxTokenKeyPages || len(t.Keys) == 0) {
+		c.Fail("bad page of a token's keys")
 	}
 }

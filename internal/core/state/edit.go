@@ -119,7 +119,7 @@ func (ed *editor) find(path format.Path) (*merkle.Node, format.Status) {
 }
 
 func (ed *editor) change(c *format.Change) format.Status {
-	if ed.token != nil && !ed.token.Admits(c) {
+	if !ed.policy.tokenAllows(ed.token, c) {
 		return format.Denied
 	}
 	leaf, status := ed.find(c.Path)

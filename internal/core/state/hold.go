@@ -284,7 +284,7 @@ func (s *State) newHold(w *merkle.Walk, by *format.Structure, t *format.Acquire)
 	rule := s.Policy.Rule(inside)
 	h.writable = s.Policy.MayWrite(device, rule) && tokenWrites(token, t.Path, rule)
 	switch {
-	case !s.Policy.mayReadInside(device, inside):
+	case !s.Policy.mayReadInside(device, inside), !s.Policy.tokenPasses(token, inside):
 		return h, format.Denied
 	case t.Kind.IsLock() && entry.ID != t.File:
 		return h, format.Conflict

@@ -60,8 +60,7 @@ func setInIndex(w *merkle.Walk, dir *merkle.Node, path format.Path, leaf *merkle
 
 // change finds the leases that a change could make false.
 func (x *search) change(c *format.Change) {
-	token := tokenOf(x.by)
-	isOutOfScope := token != nil && !token.Admits(c)
+	isOutOfScope := !x.Policy.tokenAllows(tokenOf(x.by), c)
 	if c.Action == format.Check || isOutOfScope || x.done() {
 		return
 	}

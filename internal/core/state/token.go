@@ -48,13 +48,21 @@ func tokenTag(u format.UserID, id format.TokenID) format.Tag {
 	}))
 }
 
-func tokenKeysTag(u format.UserID, id format.TokenID) format.Tag {
-	grant := tokenTag(u, id)
-	return keyTag('o', &grant)
+// tokenKeysTag names a page of a token's keys. Each tag is the hash of the one before, starting from the grant's.
+func tokenKeysTag(u format.UserID, id format.TokenID, page int) format.Tag {
+	tag := tokenTag(u, id)
+	for range page + 1 {
+		tag = keyTag('o', &tag)
+	}
+	return tag
 }
 
 func (s *State) tokenKeys(w *merkle.Walk, q *format.Query) (keys format.WrappedKeys) {
-	s.record(w, tokenKeysTag(q.User, q.Token), &keys)
+	for page := 0; page < format.MaxTokenKeyPages && len(keys) == page*format.TokenKeysPerPage; page++ {
+		var more format.WrappedKeys
+		s.record(w, tokenKeysTag(q.User, q.Token, page), &more)
+		keys = append(keys, more...)
+	}
 	for i := range keys {
 		keys[i].Wrapped = slices.Clone(keys[i].Wrapped) // an answer shares no memory with the tree
 	}
@@ -83,6 +91,7 @@ var (
 	ErrTokenRevoked  = errors.New("the token has been revoked")
 	ErrTokenExpired  = errors.New("the token has expired")
 	ErrTokenOutdated = errors.New("the token is from before an administrator ended a fork or a restore")
+	ErrTokenTooLong  = errors.New("the token would last for more than a year")
 	ErrUncertified   = errors.New("the job's credential is not signed by its token")
 )
 
@@ -141,7 +150,9 @@ func (e *EpochBuilder) changeTokens(s *format.Structure) format.Status {
 func (e *EpochBuilder) createToken(s *format.Structure) format.Status {
 	user, t := s.Update.Token.User, s.Update.Token.Create
 	isCurrent := t.Generation == e.Policy.Settings.Generation && t.Expires <= lastExpiry
-	if t.Maker != s.Device || !isCurrent || !e.Policy.SignedByMaker(t) {
+	// The update's time is its maker's word. Nodes hold the expiry against their own clocks when they admit a job.
+	isTooLong := e.Policy.Settings.Apply >= format.ApplyBars && t.Expires > seconds(s.Update.Time)+format.MaxTokenLife
+	if t.Maker != s.Device || !isCurrent || isTooLong || !e.Policy.SignedByMaker(t) {
 		return format.Invalid
 	}
 	var list tokenList
@@ -181,14 +192,37 @@ func (e *EpochBuilder) sweep(user format.UserID, list tokenList, date uint64) (k
 
 func (e *EpochBuilder) removeToken(user format.UserID, id format.TokenID) {
 	e.removeRecord(tokenTag(user, id))
-	e.removeRecord(tokenKeysTag(user, id))
+	e.removeRecord(tokenKeysTag(user, id, 0))
+	e.removeKeysAfter(user, id, 0)
+}
+
+// removeKeysAfter removes the later pages of a token's keys.
+func (e *EpochBuilder) removeKeysAfter(user format.UserID, id format.TokenID, page int) {
+	for page++; e.Policy.Settings.Apply >= format.ApplyBars && page < format.MaxTokenKeyPages; page++ {
+		tag := tokenKeysTag(user, id, page)
+		if e.walk.Get(e.Registry, tag) == nil {
+			return
+		}
+		e.removeRecord(tag)
+	}
 }
 
 func (e *EpochBuilder) rekeyToken(change *format.TokenChange) format.Status {
 	if e.walk.Get(e.Registry, tokenTag(change.User, change.ID)) == nil {
 		return format.NotFound
 	}
-	e.setRecord(e.walk, tokenKeysTag(change.User, change.ID), &change.Keys)
+	page := int(change.Page)
+	switch {
+	case page == 0:
+	case e.Policy.Settings.Apply < format.ApplyBars:
+		return format.Invalid
+	case e.walk.Get(e.Registry, tokenKeysTag(change.User, change.ID, page-1)) == nil: // or nothing would ever remove it
+		return format.Conflict
+	}
+	e.setRecord(e.walk, tokenKeysTag(change.User, change.ID, page), &change.Keys)
+	if len(change.Keys) < format.TokenKeysPerPage {
+		e.removeKeysAfter(change.User, change.ID, page)
+	}
 	return format.OK
 }
 
@@ -231,6 +265,27 @@ func (p *Policy) MayReach(id format.DeviceID, dir format.Path) bool {
 		}
 	}
 	return true
+}
+
+// tokenAllows reports whether a token, unless it is nil, lets a job name the paths of a change.
+func (p *Policy) tokenAllows(t *format.TokenGrant, c *format.Change) bool {
+	if t == nil {
+		return true
+	}
+	if isAdmitted := t.Admits(c); !isAdmitted || p.Settings.Apply < format.ApplyBars {
+		return isAdmitted
+	}
+	displaces := c.Action.Moves() || c.Action == format.Remove || c.Action == format.RemoveDir || c.Action == format.RemoveTree
+	mayName := func(path format.Path) bool {
+		leadsToDir := slices.ContainsFunc(t.Dirs, func(dir format.Path) bool { return dir.Within(path) })
+		return p.tokenPasses(t, path[:max(len(path)-1, 0)]) && !(displaces && leadsToDir)
+	}
+	return mayName(c.Path) && (!c.Action.HasTo() || mayName(c.To))
+}
+
+// tokenPasses reports whether apply lets the jobs of a token, unless it is nil, get to what is inside dir.
+func (p *Policy) tokenPasses(t *format.TokenGrant, dir format.Path) bool {
+	return t == nil || p.Settings.Apply < format.ApplyBars || p.MayReach(t.Maker, dir)
 }
 
 // TokenCovers reports whether a path is at or in one of a token's directories that its maker can still reach.

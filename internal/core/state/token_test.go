@@ -259,3 +259,69 @@ func TestAJobsTakeClearsWhatKilledJobsLeftInItsSlot(t *testing.T) {
 	w.expect(format.OK, by(3, take))
 	w.wantClock(2, renewed, 0)
 }
+
+func TestAJobStopsWhereItsMakerIsShutOutOnTheWay(t *testing.T) {
+	w, _ := tokenWorld(t)
+	all := format.UserSet{Everyone: true}
+	zone := func(id format.RuleID, dir string, readers format.UserSet) {
+		e := rules(format.Rule{ID: id, Path: fx.Path(dir), Writers: all, Readers: &readers})
+		key := format.KeyID(len(w.Policy.Keys))
+		e.Keys = []format.ZoneKey{{ID: key, Zone: id, Check: format.Hash{byte(key)}}}
+		w.amendPresent(e)
+	}
+	w.expect(format.OK, w.update(0, mkdir("team")))
+	zone(1, "team", all)
+	w.expect(format.OK, w.update(0, mkdir("team/out")))
+	zone(2, "team/out", all)
+	job := w.jobOf(tokenFor("inner", "team/out"))
+	w.expect(format.OK, as(job, w.update(0, fx.Write("team/out/f", 1))))
+	zone(1, "team", format.UserSet{Users: []format.UserID{0}})
+	w.expect(format.Denied, as(job, w.update(0, fx.Write("team/out/f", 2))))
+	w.expect(format.Denied, as(job, w.update(0, fx.Do(format.Check, "team/out/f"))))
+	w.expect(format.Denied, as(job, w.renewal(0, lease(1, format.SharedLease, "team/out"))))
+}
+
+func TestAJobMovesNoDirectoryOfItsTokenThatAnotherContains(t *testing.T) {
+	w, _ := tokenWorld(t)
+	w.expect(format.OK, w.update(0, mkdir("build/out/inner"), mkdir("build/empty")))
+	grant := tokenFor("nested", "build")
+	grant.Dirs = append(grant.Dirs, fx.Path("build/out/inner"))
+	job := w.jobOf(grant)
+	w.expect(format.Denied, as(job, w.update(0, fx.Do(format.RemoveDir, "build/out/inner"))))
+	w.expect(format.Denied, as(job, w.update(0, fx.Move("build/out", "build/aside"))))
+	w.expect(format.Denied, as(job, w.update(0, fx.Move("build/empty", "build/out/inner"))))
+	w.expect(format.OK, as(job, w.update(0, fx.Move("build/empty", "build/out/inner/d"), fx.Do(format.SetAttr, "build/out"))))
+}
+
+func TestATokenLastsAYearAtMost(t *testing.T) {
+	w, _ := tokenWorld(t)
+	grant := tokenFor("long", "build")
+	grant.Expires = 368 * 24 * 3600
+	w.expect(format.Invalid, w.creation(grant))
+	grant.Expires = 366 * 24 * 3600
+	w.expect(format.OK, w.creation(grant))
+}
+
+func TestATokensKeysComeInPagesThatEndWithIt(t *testing.T) {
+	w, job := tokenWorld(t)
+	give := func(want format.Status, page uint8, keys, total int) {
+		t.Helper()
+		o := w.revocation(0, job)
+		o.Update.Token.Page, o.Update.Token.Keys = page, make(format.WrappedKeys, keys)
+		w.expect(want, o)
+		if got := len(w.look(format.Query{Kind: format.TokenKeys, User: 1, Token: job.Token.ID()}).TokenKeys); got != total {
+			t.Errorf("it has %d keys, and not %d", got, total)
+		}
+	}
+	const full = format.TokenKeysPerPage
+	give(format.Conflict, 1, 1, 0)
+	give(format.OK, 0, full, full)
+	give(format.OK, 1, full, 2*full)
+	give(format.OK, 2, 1, 2*full+1)
+	give(format.OK, 0, 1, 1)
+	give(format.OK, 0, full, full)
+	give(format.OK, 1, 1, full+1)
+	w.expect(format.OK, w.revocation(1, job))
+	w.expect(format.OK, w.creation(job.Token))
+	give(format.OK, 0, full, full)
+}

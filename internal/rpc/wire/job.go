@@ -21,7 +21,7 @@ func IsWrongSlot(err error) bool {
 }
 
 // tokenEnds are the reasons that a node gives for not admitting a job.
-var tokenEnds = []error{state.ErrMakerRevoked, state.ErrTokenRevoked, state.ErrTokenExpired, state.ErrTokenOutdated, state.ErrUncertified}
+var tokenEnds = []error{state.ErrMakerRevoked, state.ErrTokenRevoked, state.ErrTokenExpired, state.ErrTokenOutdated, state.ErrTokenTooLong, state.ErrUncertified}
 
 // WhyNotAdmitted reports whether err is a node's refusal of a device or a job. For a
 // job it also returns the node's reason, if it is a known one.

@@ -73,6 +73,9 @@ func (f *Frontend) tryAdmitJob(conn *wire.Conn, job *format.Job) (*Caller, error
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	err := f.tip.CheckToken(&job.Token, f.calendar())
+	if err == nil && f.Clock != nil && job.Token.Expires > f.calendar()+format.MaxTokenLife {
+		err = state.ErrTokenTooLong
+	}
 	if f.Closed() || f.Ledger.Halted() {
 		return nil, errNotReady
 	}

@@ -1,0 +1,22 @@
+#!/bin/bash
+# A home is copied, and the original is forked. One exchange of notes should say "forked" with no server, but says "unproven".
+# See journal/a-fork-was-only-unproven.md. copied-home-fork-is-only-unproven demands what does hold.
+# Open bug: expected to fail.
+. "$(dirname "$0")/lib.bash"
+"$FG" dev up $C --hostile >/dev/null 2>&1 || exit 2
+echo old | as alice put - /f || exit 2
+as bob cat /f >/dev/null || exit 2
+cp -a $C/users/bob $C/users/job2
+"$FG" dev attack $C fork bob >/dev/null || exit 2
+echo new | as alice put - /f || exit 2
+got=$(as bob cat /f); as bob note >$T/b
+"$FG" dev attack $C --stop >/dev/null
+for i in 1 2 3 4; do as job2 cat /f >/dev/null 2>&1; done
+as alice cat /f >/dev/null; as alice note >$T/a
+adversary=$(cat $C/adversary/pid)
+kill -STOP $adversary
+x=$(as alice compare $T/b 2>/dev/null); y=$(as bob compare $T/a 2>/dev/null)
+kill -CONT $adversary
+echo "job 1 read '$got'; alice is told '$x', and job 1 '$y'"
+[ "$got" = old ] || exit 2
+[ "$x" = forked ] && [ "$y" = forked ]
