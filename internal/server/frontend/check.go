@@ -126,7 +126,8 @@ func (s *session) runCheck(ctx context.Context, c *blockCheck, v *save, carried 
 		missing, c.err = f.Blocks.Lost(ctx, others)
 	}
 	if c.err == nil && len(missing) == 0 {
-		missing, c.err = s.missingBelow(ctx, v.entry.Structure.Update.Changes, maxUpdateBlocks, c.step)
+		policy := f.Ledger.Tip().State.Policy // a later bar makes the update void
+		missing, c.err = s.missingBelow(ctx, policy, v.entry.Structure.Update.Changes, maxUpdateBlocks, c.step)
 	}
 	if c.err == nil && len(missing) == 0 {
 		c.err = s.checkSizes(ctx, v, c.step)
