@@ -8,4 +8,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** Names on the way come from the token. Names outside it are `?`, even if shared keys could decrypt them.
 
-**Test.** `jobs-watch-cannot-spell-its-own-directory`, `jobs-watch-ends-when-a-file-is-moved-in`.
+**Test.** `jobs-watch-prints-a-name-outside-its-token`, `jobs-watch-cannot-spell-its-own-directory`, `jobs-watch-ends-when-a-file-is-moved-in`.

@@ -37,7 +37,7 @@ func TestEveryListHasAFormInJSON(t *testing.T) {
 		"alice ls --json /empty":             `[]`,
 		"alice user list --json":             `"admin":true`,
 		"alice group list --json":            `[{"group":"none","members":[]}]`,
-		"alice rule list --json":             `"readers":null,"scratch":true,"writers":["bob"]`,
+		"alice rule list --json":             `"readers":["everyone"],"scratch":true,"writers":["bob"]`,
 		"alice node list --json":             `"state":"active"`,
 		"alice listener list --json":         `[]`,
 		"alice root list --json":             `"threshold":1`,

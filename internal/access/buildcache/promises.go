@@ -42,6 +42,11 @@ var errPromiseDelayed = errors.New("an earlier hit has promised this blob, so as
 func (s *Store) getPromised(ctx context.Context, name string, info client.Info, found func(Entry) io.Writer) (isFreed bool, err error) {
 	var body countingWriter
 	err = s.breaker.insist(ctx, func(ctx context.Context, p *progress) error {
+		if s.client.InDoubt() { // only a read settles that
+			if _, err := s.client.Stat(ctx, "/"); err != nil {
+				return err
+			}
+		}
 		err := s.deliver(ctx, name, s.client.OpenInfo(info), p, func(e Entry) io.Writer {
 			if body.Writer = found(e); body.Writer == nil {
 				return nil
