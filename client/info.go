@@ -55,6 +55,7 @@ type Info struct {
 	keyIsWrapped bool
 	wrapped      secret.WrappedKey
 	generation   *secret.KeySet // that ref's key was under
+	holdsLinks   bool           // a directory has a file with several names somewhere inside
 
 	// These tell why a block is absent: see absent.go.
 	origin      origin
@@ -153,6 +154,7 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 	switch e.Kind {
 	case format.Dir:
 		info.Links = 2 + int(e.Subdirs)
+		info.holdsLinks = e.Linked > 0
 		info.Mode, info.Tree = info.Mode|fs.ModeDir, tree
 	case format.Symlink:
 		var target []byte

@@ -205,6 +205,12 @@ func (m *pastModel) restore() {
 		if !isLeftOut && after[name].text != file.text {
 			m.t.Fatalf("%s is not restored", name)
 		}
+		for other := range old {
+			isJudged := err == nil && !isLeftOut && path.Dir(other) == path.Dir(name) && !after[other].isScratch && !old[other].isScratch
+			if isJudged && (old[other].id == file.id) != (after[other].id == after[name].id) {
+				m.t.Fatalf("%s and %s are not linked as they were", name, other)
+			}
+		}
 	}
 }
 

@@ -22,8 +22,8 @@ import (
 // large restore takes several updates, and calls progress after each with the
 // number of changes. If it stops halfway, call it again. Scratch files are left as they are now.
 //
-// A name that it restores is parted from any other names that its file has now, so
-// nothing outside the path changes. Restored names that were of one file are again.
+// A name that it restores is parted from any other names that its file has now, so no contents
+// outside the path change. Names inside it are one file just if they were, unless rules part them.
 //
 // If a directory has lost readers of its own since, so that anything would come back
 // to people who could not read it, it fails with [ErrPermission] and changes nothing.
@@ -34,7 +34,7 @@ func (v *View) Restore(ctx context.Context, name string, progress func(changes i
 	if progress == nil {
 		progress = func(int) {}
 	}
-	r := &restore{view: v, name: name, progress: progress, unusable: map[format.Hash]error{}, firstNames: map[uint64]string{}}
+	r := &restore{view: v, name: name, progress: progress, unusable: map[format.Hash]error{}}
 	for {
 		if err := r.pass(ctx); err != errRestoreAgain {
 			return fail("restore", name, err)
@@ -58,7 +58,6 @@ type restore struct {
 
 	policy     *state.Policy         // the view's
 	unusable   map[format.Hash]error // the roots of contents that the servers would not take
-	firstNames map[uint64]string     // where each linked file of the view has been saved
 	freesFirst bool
 	races      int
 }

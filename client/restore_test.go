@@ -118,3 +118,20 @@ func TestRestoreKeepsAMovedFileWhoseOldVersionIsPurged(t *testing.T) {
 	alice.lists("/", "a", "b")
 	alice.reads("/b/env", "clean")
 }
+
+func TestRestoreJoinsAndPartsNamesThatLookUnchanged(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/d", none), client.Mkdir("/d/sub", none), alice.file("/d/a", "same"))
+	twin := func(name string) client.Change { return client.Recreate(name, alice.stat("/d/a")) }
+	alice.apply(twin("/d/apart"), client.Link("/d/a", "/d/b"), alice.file("/d/x", "x"), client.Link("/d/x", "/d/sub/y"))
+	old := alice.keepSnapshot("old")
+	alice.apply(client.Remove("/d/b"), twin("/d/b"), client.Remove("/d/apart"), client.Link("/d/a", "/d/apart"), client.Rename("/d/sub", "/d/moved"))
+	alice.ok(old.Restore(alice.ctx, "/d", nil))
+	alice.oneFile("same", "/d/a", "/d/b")
+	alice.oneFile("same", "/d/apart")
+	alice.oneFile("x", "/d/x", "/d/sub/y")
+	restored := alice.stat("/d").Tree
+	if alice.ok(old.Restore(alice.ctx, "/d", nil)); alice.stat("/d").Tree != restored {
+		t.Error("a second restore changed something")
+	}
+}

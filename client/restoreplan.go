@@ -22,6 +22,7 @@ type restorePlan struct {
 	parents  []restoreStep // missing directories above the path, without their entries
 	steps    []restoreStep
 	removals []restoreStep
+	kept     map[uint64]keptName // by the ID of a file in the view
 
 	omitted      map[string]error
 	omittedFiles map[uint64]bool
@@ -45,10 +46,13 @@ func (r *restore) plan(ctx context.Context) (*restorePlan, error) {
 	if r.policy, err = r.view.policy(ctx); err != nil {
 		return nil, err
 	}
-	p := &restorePlan{restore: r, now: now, omitted: map[string]error{}, omittedFiles: map[uint64]bool{}}
+	p := &restorePlan{restore: r, now: now, kept: map[uint64]keptName{}, omitted: map[string]error{}, omittedFiles: map[uint64]bool{}}
 	steps, err := p.differences(ctx)
 	for i := 0; err == nil && i < len(steps); i++ {
 		_, err = p.add(ctx, steps[i])
+	}
+	if err == nil && old.IsDir() {
+		err = p.addLinks(ctx)
 	}
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -25,7 +24,7 @@ type restoreSaver struct {
 	*restorePlan
 	isDryRun    bool
 	queue       []restoreGroup
-	queuedNames map[uint64]string // like firstNames, saved or not
+	queuedNames map[uint64]string // where each linked file of the view has been made anew
 }
 
 func (p *restorePlan) carryOut(ctx context.Context, isDryRun bool) error {
@@ -79,12 +78,15 @@ func (r *restoreSaver) enqueue(ctx context.Context, s restoreStep) error {
 	return nil
 }
 
-// relink is Recreate, but links a name to its file if that has been restored already.
+// relink is Recreate, but links a name to its file if that is there already.
 func (r *restoreSaver) relink(name string, info *Info) Change {
 	if !info.IsLinked() {
 		return Recreate(name, *info)
 	}
-	if first := cmp.Or(r.queuedNames[info.ID], r.firstNames[info.ID]); first != "" && first != name {
+	if kept, isKept := r.kept[info.ID]; isKept {
+		return Link(kept.path, name).IfID(kept.id)
+	}
+	if first := r.queuedNames[info.ID]; first != "" {
 		return Link(first, name)
 	}
 	r.queuedNames[info.ID] = name
@@ -109,7 +111,7 @@ func (r *restoreSaver) save(ctx context.Context, batch []restoreGroup) error {
 		changes = append(changes, g.together...)
 	}
 	_, err := r.view.client.Apply(ctx, changes...)
-	mustSplit := errors.Is(err, ErrCrossZone) || errors.Is(err, ErrTooLarge)
+	mustSplit := errors.Is(err, ErrCrossZone) || errors.Is(err, ErrTooManyLinks) || errors.Is(err, ErrTooLarge)
 	switch half := len(batch) / 2; {
 	case mustSplit && half > 0:
 		if err := r.save(ctx, batch[:half]); err != nil {
@@ -124,11 +126,6 @@ func (r *restoreSaver) save(ctx context.Context, batch []restoreGroup) error {
 	if err != nil {
 		return err
 	}
-	for _, g := range batch {
-		if g.after != nil && r.queuedNames[g.after.ID] == g.path {
-			r.firstNames[g.after.ID] = g.path
-		}
-	}
 	r.progress(len(changes))
 	return nil
 }
@@ -138,7 +135,7 @@ func (r *restoreSaver) saveOtherwise(ctx context.Context, g restoreGroup, refusa
 	c := r.view.client
 	changes := slices.Clone(g.together)
 	switch last := &changes[len(changes)-1]; {
-	case errors.Is(refusal, ErrCrossZone) && last.plain.Action == format.HardLink:
+	case !errors.Is(refusal, ErrTooLarge) && last.plain.Action == format.HardLink:
 		*last = Recreate(g.path, *g.after)
 	case errors.Is(refusal, ErrTooLarge) && changes[0].plain.Action == format.RemoveTree && g.before.IsDir():
 		if err := c.removeEntries(ctx, nil, g.from); err != nil {

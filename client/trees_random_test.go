@@ -125,10 +125,8 @@ func TestDiffAndRestoreAgreeWithRandomHistories(t *testing.T) {
 			maps.DeleteFunc(want, func(name string, _ described) bool { return isAtOrBelow(name, top) })
 			for name, entry := range then {
 				_, exists := want[name]
-				if isAtOrBelow(name, top) {
+				if isAtOrBelow(name, top) || isAtOrBelow(top, name) && !exists {
 					want[name] = entry
-				} else if isAtOrBelow(top, name) && !exists {
-					want[name] = described{Mode: fs.ModeDir | 0o755}
 				}
 			}
 			alice.wantTree(fmt.Sprint("restoring ", top, " of round ", past), got, want)

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A diff does not show which names are one file. So among the names that it passes over, a restore
+// picks one present file for each of the view's, and makes anew those that belong to another.
+
+// A keptName is one that stays as it is, and to which its file's other names are linked.
+type keptName struct {
+	path string
+	id   uint64
+	dir  format.Path
+}
+
+func (p *restorePlan) addLinks(ctx context.Context) error {
+	if differ, err := p.linksDiffer(ctx); !differ {
+		return err
+	}
+	names, err := p.linkedAndAlike(ctx, path.Clean(p.name))
+	if err != nil {
+		return err
+	}
+	inside := map[uint64]int{}       // how many names of a present file are among those
+	standsFor := map[uint64]uint64{} // the view's file, by the present one
+	for _, s := range names {
+		if inside[s.before.ID]++; s.before.ID == s.after.ID {
+			standsFor[s.before.ID] = s.after.ID
+			p.kept[s.after.ID] = keptName{s.path, s.before.ID, s.before.origin.dir}
+		}
+	}
+	for _, s := range names {
+		kept, hasFile := p.kept[s.after.ID]
+		switch file := standsFor[s.before.ID]; {
+		case file == s.after.ID:
+		case file == 0 && hasFile && !p.haveOneRule(kept.dir, s.before.origin.dir): // it can only be a copy
+			standsFor[s.before.ID] = s.after.ID
+		case file == 0 && !hasFile && (!s.after.IsLinked() || inside[s.before.ID] == s.before.Links):
+			standsFor[s.before.ID] = s.after.ID
+			p.kept[s.after.ID] = keptName{s.path, s.before.ID, s.before.origin.dir}
+		default:
+			if _, err := p.add(ctx, s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *restorePlan) haveOneRule(a, b format.Path) bool {
+	policy := p.view.client.device.KnownPolicy()
+	return policy.Rule(a).ID == policy.Rule(b).ID
+}
+
+// linksDiffer reports whether any entry that differs at all has, or may hold, a further name. Only then are the links listed.
+func (p *restorePlan) linksDiffer(ctx context.Context) (bool, error) {
+	differ := false
+	err := p.now.DiffEntries(ctx, p.view, p.name, func(d Difference) error {
+		p.progress(0)
+		hasLinks := slices.ContainsFunc([]*Info{d.Before, d.After}, func(i *Info) bool { return i != nil && (i.IsLinked() || i.holdsLinks) })
+		isEntered := d.Before != nil && d.After != nil && d.Before.IsDir() && d.After.IsDir()
+		if d.Path == path.Clean(p.name) && !(hasLinks && isEntered) {
+			return errEnough
+		}
+		if differ = hasLinks && !isEntered; differ {
+			return errEnough
+		}
+		return nil
+	})
+	if err == errEnough {
+		err = nil
+	}
+	return differ, err
+}
+
+// linkedAndAlike returns a step for each name below a directory that is alike in both states, and linked in either.
+func (p *restorePlan) linkedAndAlike(ctx context.Context, dir string) (steps []restoreStep, _ error) {
+	_, present, err := p.now.ReadDir(ctx, dir)
+	var old []Info
+	if err == nil {
+		_, old, err = p.view.ReadDir(ctx, dir)
+	}
+	if p.progress(0); err != nil {
+		return nil, unlessBarred(err) // the diff reports it, if anything there differs
+	}
+	for _, before := range present {
+		i, wasThere := slices.BinarySearchFunc(old, before.Name, func(i Info, name string) int { return strings.Compare(i.Name, name) })
+		if !wasThere || old[i].origin.tag != before.origin.tag {
+			continue
+		}
+		switch name, after := path.Join(dir, before.Name), old[i]; {
+		case before.IsDir() && after.IsDir() && (before.holdsLinks || after.holdsLinks):
+			below, err := p.linkedAndAlike(ctx, name)
+			if err != nil {
+				return nil, err
+			}
+			steps = append(steps, below...)
+		case (before.IsLinked() || after.IsLinked()) && alike(&before, &after):
+			steps = append(steps, restoreStep{path: name, from: name, before: &before, after: &after, isUnrelated: true})
+		}
+	}
+	return steps, nil
+}
