@@ -199,6 +199,9 @@ func (r *Root) enrolItself(ctx context.Context, mayStay func(*format.Device) boo
 		if me := deviceWithKey(p, c.key.Public()); me != nil && !me.Revoked {
 			return nil
 		}
+		if err := r.checkInvitation(p); err != nil {
+			return err
+		}
 		id := format.DeviceID(len(p.Devices))
 		draft, _, err := c.prepare(ctx, p, id, func(d *draft) error { return r.bear(d, mayStay) })
 		if err != nil {
@@ -213,6 +216,19 @@ func (r *Root) enrolItself(ctx context.Context, mayStay func(*format.Device) boo
 		}
 		time.Sleep(pause)
 	}
+}
+
+// checkInvitation keeps a newcomer from taking office on a history that it would then refuse.
+func (r *Root) checkInvitation(p *state.Policy) error {
+	c := r.client
+	if had := c.device.KnownPolicy(); had != nil && deviceWithKey(had, c.key.Public()) != nil {
+		return nil
+	}
+	if named := c.device.Invitation(); named.Number > 0 && !p.HasVersion(named.Number, named.Policy) {
+		return because(ErrInvalid, "the servers' history lacks the policy that the invitation names, as after a restore: "+
+			"claim on a colleague's device, or join with an invitation from before the backup")
+	}
+	return nil
 }
 
 // pass returns a charter that lists the device, for which servers show their policy. If one must be signed,
@@ -282,7 +298,29 @@ func (r *Root) recoverKeys(ctx context.Context, on *Client) error {
 		on.keys.openAll(known, request.body.Grants, p, zone)
 		on.keys.keep(known, p, zone, me.ID)
 	}
+	hasOpened := func(back *RootRequest) bool { return len(back.body.Grants) > 0 }
+	openedNone := len(request.body.Escrows) > 0 && !hasOpened(request) && !slices.ContainsFunc(r.keys.Signed, hasOpened)
+	if openedNone && rootsAreNewerThanEscrow(amendments) {
+		return errNewerRootKey
+	}
 	return nil
+}
+
+var errNewerRootKey = because(ErrInvalid, "this device is in office, but the root key is newer than the servers' history, and opens none of its directories' keys: "+
+	"claim again with a root key from the time of the backup, or else only those who have a directory's key can read it")
+
+// rootsAreNewerThanEscrow reports whether the root keys have changed since a secret was last announced.
+func rootsAreNewerThanEscrow(amendments []format.Amendment) bool {
+	var sets, setsThen int
+	for _, a := range amendments {
+		if a.Charter != nil {
+			sets = len(a.Charter.Roots)
+		}
+		if len(a.Keys) > 0 {
+			setsThen = sets
+		}
+	}
+	return sets > setsThen
 }
 
 func zonesOf(p *state.Policy) (zones []format.RuleID) {

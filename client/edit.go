@@ -105,6 +105,24 @@ func (c *Client) MayWrite(ctx context.Context, path string) error {
 	return fail("write", path, err)
 }
 
+// MayRemove is MayWrite that also fails with ErrPinned.
+func (c *Client) MayRemove(ctx context.Context, path string) error {
+	if err := c.MayWrite(ctx, path); err != nil {
+		return err
+	}
+	check := func(p *state.Policy) error {
+		at, err := c.keys.locate(ctx, p, path)
+		if err == nil && p.Immovable(at.tags) {
+			return ErrPinned
+		}
+		return err
+	}
+	if c.withPolicy(ctx, check) == nil {
+		return nil
+	}
+	return fail("remove", path, c.withFreshPolicy(ctx, check))
+}
+
 // MayWriteLinked is MayWrite for a file with several names, at each of which the device
 // needs the right to write. If any rule withholds that, it has a change rehearsed.
 func (c *Client) MayWriteLinked(ctx context.Context, path string) error {

@@ -54,8 +54,43 @@ func (c *Client) Recover(ctx context.Context) (*Recovery, error) {
 		return nil, fail("recover", "", err)
 	}
 	defer next.device.Close(ctx)
+	if err := c.checkNothingIsOpen(ctx, next); err != nil {
+		return nil, refuseRecovery(err)
+	}
 	r, err := c.succeed(ctx, next)
 	return r, refuseRecovery(err)
+}
+
+// checkNothingIsOpen fails if the rule of a private or protected directory was cut off, and no administrator has seen to it.
+func (c *Client) checkNothingIsOpen(ctx context.Context, next *Client) error {
+	p, err := next.freshPolicy(ctx)
+	if err != nil {
+		return err
+	}
+	branch, err := c.branchOf(ctx, next, p)
+	if err != nil {
+		return err
+	}
+	common := len(branch.Common.Rules)
+	for _, known := range branch.Known.Rules[common:] {
+		governing := p.Rule(known.Path)
+		isLost := !known.Removed && (known.Readers != nil || known.Chain > 0) && verify.LacksRule(p, &known)
+		hasNewRule := int(governing.ID) >= common && len(governing.Path) == len(known.Path)
+		if !isLost || hasNewRule || len(namesOf(p, &governing.Writers)) == 0 {
+			continue
+		}
+		reading, err := next.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: known.Path}}})
+		if err != nil {
+			return err
+		}
+		if dir := &reading.Found[0]; dir.Status != format.OK || dir.Entry.Kind != format.Dir {
+			continue
+		}
+		name, err := next.spell(ctx, p, known.Path)
+		return cmp.Or(err, fmt.Errorf("%w: %q has lost its readers or its protection, "+
+			"and an administrator must first set its rule again, or leave it with no writers", ErrNoResume, name))
+	}
+	return nil
 }
 
 func refuseRecovery(err error) error {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -37,6 +38,7 @@ func (r *resaver) findSequels(ctx context.Context, list []CutOff, earlier map[ch
 			if err != nil {
 				return fail(x.Op, x.Path, err)
 			}
+			x.isGone = isGone
 			if isGone {
 				losses[i] = []string{x.Path}
 			}
@@ -72,15 +74,38 @@ func (r *resaver) findSequels(ctx context.Context, list []CutOff, earlier map[ch
 
 // isGone reports whether a change writes contents that cannot be read any more.
 func (r *resaver) isGone(ctx context.Context, h *Change) (bool, error) {
-	if h.content.ref.Levels == 0 || h.isPurged() {
+	if h.content.ref.Levels == 0 || h.content.block != nil || h.isPurged() {
 		return h.isPurged(), nil
 	}
 	defer r.progress()
-	_, err := r.oldContents(h).WriteTo(ctx, io.Discard)
-	if err != nil && !errors.Is(err, blockrpc.ErrMissing) && (ctx.Err() != nil || endsRepeating(err)) {
+	absent, err := r.bulk.Missing(ctx, []format.Hash{h.content.ref.Root})
+	if err != nil {
+		return false, err
+	}
+	reading, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	out := io.Discard
+	if len(absent) > 0 { // so only the cache or a node that is away can have them
+		silence := time.AfterFunc(absentPatience, giveUp)
+		defer silence.Stop()
+		out = postponer{silence}
+	}
+	_, err = r.oldContents(h).WriteTo(reading, out)
+	if ctx.Err() != nil || reading.Err() == nil && !errors.Is(err, blockrpc.ErrMissing) && endsRepeating(err) {
 		return false, errors.Join(err, ctx.Err())
 	}
 	return err != nil, nil
+}
+
+// absentPatience is how long contents that the servers do not hold safely may hold up the other changes. They stay in the list.
+const absentPatience = 5 * time.Second
+
+// A postponer resets its timer for each write.
+type postponer struct{ *time.Timer }
+
+func (p postponer) Write(data []byte) (int, error) {
+	p.Reset(absentPatience)
+	return len(data), nil
 }
 
 func (r *resaver) oldContents(h *Change) *File {

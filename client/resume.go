@@ -226,7 +226,7 @@ func (r *Root) isPrepared(p *state.Policy, head Head) bool {
 // It always ends with a new amendment, whose place pins the history that the generation's charter then names.
 func (r *Root) prepareGeneration(ctx context.Context, on *Client, choice Resumption) error {
 	c := r.client
-	if on.device.KnownPolicy().Charter == nil && c.device.Charter() == nil && slices.ContainsFunc(r.keys.Files, isFile) {
+	if on.device.KnownPolicy().Charter == nil && c.device.Charter() == nil && isFile(r.keys.First.File) {
 		return errUnknownCharter
 	}
 	if on != c {
@@ -235,7 +235,8 @@ func (r *Root) prepareGeneration(ctx context.Context, on *Client, choice Resumpt
 		}
 	}
 	if on.device.KnownPolicy().Charter != nil {
-		if err := r.recoverKeys(ctx, on); err != nil {
+		// The older root keys may be gone for good, and Claim has said what that costs.
+		if err := r.recoverKeys(ctx, on); err != nil && err != errNewerRootKey {
 			return err
 		}
 	}
@@ -262,20 +263,31 @@ func isFile(name string) bool {
 	return err == nil
 }
 
-// takeOffice is for a history from before the device was an administrator's.
+// takeOffice is for a history that lacks a charter by which the device, or another, came into office or left it.
 func (r *Root) takeOffice(ctx context.Context, on *Client) error {
 	return on.amend(ctx, "resume", "", func(d *draft) error {
-		if isAdministrator(d.before, on.key.Public()) {
-			return nil
-		}
 		branch, err := r.client.branchOf(ctx, on, d.before)
 		if err != nil {
 			return err
+		}
+		wasDismissed := func(device format.Device) bool {
+			return d.Administers(device.ID) && device.Key != on.key.Public() && branch.IsUnlisted(&device)
+		}
+		lostDismissal := d.before.Charter != nil && (slices.ContainsFunc(d.Devices, wasDismissed) || r.wasOutOfOfficeSince(d.before.Charter))
+		if isAdministrator(d.before, on.key.Public()) && !lostDismissal {
+			return nil
 		}
 		if err := checkResumable(branch); err != nil {
 			return err
 		}
 		return r.bear(d, r.mayStay)
+	})
+}
+
+// wasOutOfOfficeSince reports whether a later charter of the device's own history lacks it. Colleagues may know only that one.
+func (r *Root) wasOutOfOfficeSince(h *format.Charter) bool {
+	return slices.ContainsFunc(r.client.device.KeptAmendments(), func(a format.Amendment) bool {
+		return a.Charter != nil && a.Charter.Number > h.Number && !slices.Contains(a.Charter.Admins, r.client.key.Public())
 	})
 }
 

@@ -197,7 +197,7 @@ func (a *app) stayWithClient(cmd *cobra.Command, do job) error {
 	ctx := cmd.Context()
 	a.stays = true
 	if a.hosted != nil {
-		return a.monitored(ctx, a.hosted, a.confirming(do))
+		return a.monitored(ctx, a.hosted, a.afterDeferred(a.confirming(do)))
 	}
 	c, visit, err := a.await(ctx, client.Options{NoLeases: a.brief}, true) // a job that is killed must not leave a lease in the way
 	if err != nil {

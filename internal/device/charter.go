@@ -20,12 +20,12 @@ import (
 const charterFile = "charter"
 
 // readCharter takes a damaged file for none, since the policy has a charter too. A new
-// invitation's replaces one with other root keys.
+// invitation's replaces one with other root keys, and one that is no later, which may never have applied.
 func readCharter(dir string, invited *format.Charter) *format.Charter {
 	kept := new(format.Charter)
 	data, _ := os.ReadFile(filepath.Join(dir, charterFile))
 	body, _ := cutRecord(data)
-	if codec.Decode(body, kept) != nil || invited != nil && (!kept.SharesRoots(invited) || invited.Supersedes(kept)) {
+	if codec.Decode(body, kept) != nil || invited != nil && (!kept.SharesRoots(invited) || !kept.Supersedes(invited)) {
 		return invited
 	}
 	return kept

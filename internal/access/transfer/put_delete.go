@@ -116,7 +116,7 @@ func (p *putter) deleteEntry(relative string, info *client.Info) (isGone bool, e
 			return false, err
 		}
 	}
-	if err := p.client.MayWrite(p.ctx, name); err != nil {
+	if err := p.client.MayRemove(p.ctx, name); err != nil {
 		return false, err
 	}
 	p.queue <- edit{name: name, changes: []client.Change{removal}, report: new(newChange(Delete, relative, info.Mode, info.Size)), basis: seen}
