@@ -147,6 +147,11 @@ func (a *app) putLocal(cmd *cobra.Command, source, target string, f putFlags) er
 		return &fs.PathError{Op: "put", Path: local, Err: client.ErrNotDir}
 	}
 	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
+		if f.sync.Delete {
+			if err := a.checkNoLoss(ctx); err != nil {
+				return f.sync.finish(a, err)
+			}
+		}
 		if info.IsDir() {
 			return f.sync.finish(a, transfer.PutTree(ctx, c, local, remote(target), transfer.Options{Observer: p, Sync: f.sync.Sync}))
 		}

@@ -231,6 +231,9 @@ anything to people who could not read it then.`,
 				if err := checkSlashes(ctx, c, args...); err != nil {
 					return err
 				}
+				if err := a.checkNoLoss(ctx); err != nil {
+					return err
+				}
 				if a.at == "" {
 					return a.restoreVersion(ctx, c, remote(args[0]), version)
 				}

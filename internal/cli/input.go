@@ -35,10 +35,20 @@ func (a *app) local(name string) (string, error) {
 			"as from outside a container: use - for standard input or output, or a home of its own", name)
 	case filepath.IsAbs(name):
 		return name, nil
-	case a.dir == "":
-		return "", fmt.Errorf("%s: the working directory has been removed, or cannot be reached", name)
+	case a.dir == "" || a.guest == nil && !isWorkingDir(a.dir):
+		return "", fmt.Errorf("%s: the working directory has been removed or renamed, or cannot be reached", name)
 	}
 	return a.dir + "/" + name, nil // not cleaned: ".." after a symlink is the kernel's business
+}
+
+// isWorkingDir reports whether a path still leads there. On a shared file system, getcwd does not know of other machines' renames.
+func isWorkingDir(dir string) bool {
+	here, err := os.Stat(".")
+	if err != nil {
+		return false
+	}
+	there, err := os.Stat(dir)
+	return err == nil && os.SameFile(here, there)
 }
 
 // followLocal is local for a path that is about to be opened. It refuses one that leads through a symlink that get has made.
