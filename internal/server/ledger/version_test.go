@@ -42,7 +42,7 @@ func TestAnEarlierVersionsEntryThatCameTooEarlyIsStillVoid(t *testing.T) {
 }
 
 func TestOnlyANodeUpgradesAnOldLedger(t *testing.T) {
-	for _, old := range []uint8{2, 3, 4, 5, 6, 7} {
+	for _, old := range []uint8{2, 3, 4, 5, 6, 7, 8} {
 		s := newStory(t)
 		s.SetVersion(old)
 		s.Restart()
@@ -51,7 +51,7 @@ func TestOnlyANodeUpgradesAnOldLedger(t *testing.T) {
 		}
 		s.Options.Upgrade = true
 		s.Restart()
-		if version := s.Version(); version != 8 {
+		if version := s.Version(); version != 9 {
 			t.Errorf("it is still of version %d", version)
 		}
 	}
