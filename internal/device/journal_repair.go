@@ -41,15 +41,35 @@ func (d *core) prepareJournal(size int) error {
 	if err := d.repairJournal(); err != nil {
 		return err
 	}
-	err := d.evidence.flushAmendments()
-	if err == nil {
-		err = d.journal.makeRoom(size, &d.verifier.DurableState, d.pipeline.inFlight)
+	if err := d.evidence.flushAmendments(); err != nil {
+		return d.journalFailed(d.journal.fail(err))
 	}
+	err := d.journal.makeRoom(size, &d.verifier.DurableState, d.pipeline.inFlight)
 	if err == nil {
 		err = d.journal.reserveOutcome(size)
 	}
+	if isDiskFull(err) && d.journal.isInPlace() {
+		// Only this update is refused. Those that are signed need the journal, which has room for their outcomes.
+		return fmt.Errorf("cannot write the journal: %w", err)
+	}
 	if err != nil {
 		return d.journalFailed(d.journal.fail(err))
+	}
+	return nil
+}
+
+// spareOutcomes comes before a read that no update waits for. It fails if that would use up the room of the updates under way.
+func (d *core) spareOutcomes() error {
+	if d.journal.hasOutcomeRoom() {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.pipeline.anyUpdateAwaited() || !d.journal.writable() {
+		return nil
+	}
+	if err := d.journal.reserveOutcome(0); err != nil {
+		return fmt.Errorf("cannot write the journal: %w", err)
 	}
 	return nil
 }

@@ -156,13 +156,13 @@ func (f *fileSystem) syncDeferred(ctx context.Context, n *node, thread uint32) e
 		return nil
 	}
 	f.mu.Lock()
-	last := n.ticket
+	last, lastSave := n.ticket, n.lastSave
 	at := n.path()
 	f.mu.Unlock()
 	if err := f.queue.drain(ctx); err != nil {
 		return err
 	}
-	err := f.losses.report(at, f.processOf(thread))
+	err := cmp.Or(f.losses.report(at, f.processOf(thread)), f.takeBackLostSave(ctx, n, lastSave))
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if last == nil {
@@ -172,6 +172,23 @@ func (f *fileSystem) syncDeferred(ctx context.Context, n *node, thread uint32) e
 		n.ticket = nil
 	}
 	return cmp.Or(err, last.err)
+}
+
+// takeBackLostSave fails if a deferred save of n, which may be nil, was lost. From then on n shows
+// the version that is saved. A file that was never created has none, so each of its fsyncs fails.
+func (f *fileSystem) takeBackLostSave(ctx context.Context, n *node, save *ticket) error {
+	if save == nil || save.err == nil {
+		return nil
+	}
+	defer f.showSaved(ctx, n)
+	if f.infoOf(n).ID != 0 && n.with(ctx, func() error { return f.catchUp(ctx, n) }) == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if n.lastSave == save {
+			n.lastSave = nil
+		}
+	}
+	return save.err
 }
 
 // processOf returns a thread's process, or 0 if that cannot be seen.

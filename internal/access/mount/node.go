@@ -63,6 +63,7 @@ type node struct {
 	appendsStuck     bool         // their save has failed, so lookups get a node without them
 	passedBy         *client.Info // a version other than the draft's base, which a read has found since
 	ticket           *ticket      // its last deferred change
+	lastSave         *ticket      // and the last that had its contents
 	timer            *time.Timer  // will save them
 	checked          time.Time    // when info was last known to be of the newest version
 

@@ -47,6 +47,7 @@ func (f *fileSystem) noteOpen(n *node, thread kernel.Thread, status fuse.Status)
 	switch {
 	case status != fuse.Status(syscall.ESTALE):
 		n.withheld = false
+	case n.gone: // No version was at fault, and the programs that write to what has its name now should share one node.
 	case thread == 0:
 		maps.DeleteFunc(r.hidden, func(_ uint64, last race) bool { return last.isOver() })
 		r.hidden[n.info.ID] = race{time.Now(), n.info.Tree}

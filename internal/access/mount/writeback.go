@@ -94,6 +94,9 @@ func (f *fileSystem) deferFor(ctx context.Context, n *node, t *ticket, check pla
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.ticket = t
+	if t.action == actionWrite {
+		n.lastSave = t
+	}
 	return true
 }
 

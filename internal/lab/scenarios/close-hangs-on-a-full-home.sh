@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# With --writeback, the home's disk fills while files are being written. A call then waits for as long as the disk stays full.
-# docs/mount.md says that calls which would wait for room fail with ENOSPC. cf11347e changed writeback-drops-files-on-full-home to allow the wait.
+# With --writeback, the home's disk fills while files are being written. Every call must end or fail, though the disk stays full.
 # CONTROL=1 leaves the disk half empty.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 H=$C/users/alice; mkdir -p $H; mount -t tmpfs -o size=128m,mode=700 none $H || exit 2; MOUNTS=$H
 "$FG" dev up $C >/dev/null 2>&1 || exit 2

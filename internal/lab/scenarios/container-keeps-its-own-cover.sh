@@ -6,10 +6,6 @@
 if [ -n "$ON_DISK" ]; then
   mkdir $T/alice && ln -s alice $T/bob || exit 2
 else
-  # NS_MNT_GET_NEXT. Where Linux lists no namespaces the bug is open, as mount-in-a-container-keeps-anothers-cover shows.
-  [ -n "$UNLISTED" ] || python3 -c '
-import contextlib, fcntl
-with contextlib.suppress(FileNotFoundError): fcntl.ioctl(open("/proc/self/ns/mnt"), 0x8010b70b, bytes(16))' || exit 77
   "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
   mount_as alice; mount_as bob
 fi

@@ -7,8 +7,9 @@ mount_as alice --writeback; ALICE=${PIDS##* }; mount_as bob
 mkdir $T/bob/from $T/bob/to; for i in $(seq 10); do echo "file $i" >$T/bob/from/$i; done; sleep 2.5
 cat $T/alice/from/* >/dev/null
 NODES=$(cat $C/nodes/*/pid)
-python3 - $T/alice $T/bob $ALICE $NODES <<'PY' || exit 2
+PYTHONPATH=$(dirname "$0") python3 -B - $T/alice $T/bob $ALICE $NODES <<'PY' || exit 2
 import os, signal, sys, threading, time
+from calls import defer_and_send
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
 alice, bob, pid, nodes = sys.argv[1], sys.argv[2], int(sys.argv[3]), list(map(int, sys.argv[4:]))
 def save(path, text):
@@ -19,7 +20,7 @@ os.fsync(os.open(alice + "/to", os.O_RDONLY))
 # The nodes hesitate, so that the copies are still queued when her machine is paused.
 for node in nodes: os.kill(node, signal.SIGSTOP)
 threading.Timer(3, lambda: [os.kill(node, signal.SIGCONT) for node in nodes]).start()
-save(alice + "/to/first", "on its way"); time.sleep(.05); save(alice + "/to/other", "contested")
+defer_and_send(lambda: save(alice + "/to/first", "on its way")); save(alice + "/to/other", "contested")
 for name, text in texts.items(): save(alice + "/to/" + name, text)
 os.kill(pid, signal.SIGSTOP)
 for node in nodes: os.kill(node, signal.SIGCONT)

@@ -20,11 +20,9 @@ for round in range(8):
         write(f"early{round}-{i}"); time.sleep(.01)
     filling = subprocess.Popen("cat /dev/zero >" + sys.argv[2], shell=True, stderr=subprocess.DEVNULL)
     with concurrent.futures.ThreadPoolExecutor(4) as writers:
-        # A close whose update was signed as the disk filled up waits for room.
-        concurrent.futures.wait([writers.submit(write, f"late{round}-{i}") for i in range(600)], timeout=15)
-        filling.wait(); time.sleep(.5)
-        os.unlink(sys.argv[2])
-    time.sleep(3)
+        writers.map(write, [f"late{round}-{i}" for i in range(600)])
+    filling.wait(); time.sleep(.5)
+    os.unlink(sys.argv[2]); time.sleep(3)
 P
 sync $T/alice/d 2>/dev/null
 as bob get -r /d $T/got >/dev/null 2>&1 || exit 2

@@ -4,8 +4,9 @@
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice --writeback; ALICE=${PIDS##* }; mount_as bob; mkdir $T/alice/d
-python3 - $T/alice $T/bob $ALICE $(cat $C/nodes/*/pid) <<'PY'
+PYTHONPATH=$(dirname "$0") python3 -B - $T/alice $T/bob $ALICE $(cat $C/nodes/*/pid) <<'PY'
 import os, signal, sys, threading, time
+from calls import defer_and_send
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
 alice, bob, pid, nodes = sys.argv[1], sys.argv[2], int(sys.argv[3]), list(map(int, sys.argv[4:]))
 def save(path, text):
@@ -18,7 +19,7 @@ def lose_lease(dir, work):
     for node in nodes: os.kill(node, signal.SIGSTOP)
     resume = lambda: [os.kill(node, signal.SIGCONT) for node in nodes]
     threading.Timer(3, resume).start()
-    save(alice + dir + "/first", "on its way"); time.sleep(.05); save(alice + dir + "/other", "contested"); work()
+    defer_and_send(lambda: save(alice + dir + "/first", "on its way")); save(alice + dir + "/other", "contested"); work()
     os.kill(pid, signal.SIGSTOP); resume()
     save(bob + dir + "/other", "Bob was here")
     os.kill(pid, signal.SIGCONT); time.sleep(3)

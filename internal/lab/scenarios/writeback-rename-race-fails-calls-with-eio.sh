@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# A125, A148. Six programs on a lone --writeback mount write, append to, rename and stat two names. With no fault and no other
-# machine, calls fail with EIO and writes are dropped: the mount logs "its creation was not saved" or "another machine has saved
-# the file first". Likely cause: a file whose creation is deferred has no ID, so a lookup that races with its rename gives it a
-# second node that nodesOf (internal/access/mount/sibling.go) does not know as a sibling. CONTROL=1: nobody renames.
-# Open bug: expected to fail.
+# Six programs on a lone --writeback mount write, append to, rename and stat two names.
+# With no fault and no other machine, no call may fail with EIO. CONTROL=1: nobody renames.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice --writeback; mkdir $T/alice/d || exit 2

@@ -3,8 +3,10 @@
 package kernel
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"os"
 	"path"
 	"strings"
 
@@ -24,26 +26,34 @@ type tableEntry struct {
 }
 
 // CoveredPaths returns the paths within this file system on which something is mounted, by the names that the
-// kernel has for them. It knows this process's mount namespace, and all others if Linux lists them: see namespaces.go.
+// kernel has for them. It knows this process's mount namespace, and the others that Linux shows it: see namespaces.go.
 func (c *Conn) CoveredPaths() ([]string, error) {
 	if c.fd == 0 {
 		return nil, nil // Before Mount the kernel has no names.
 	}
 	<-c.mounted
-	mounts, err := mountinfo.GetMounts(nil)
+	own, err := readTable("/proc/self/mountinfo")
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil // There is no table without /proc.
 	}
 	if err != nil {
 		return nil, err
 	}
-	var own []tableEntry
-	for _, m := range mounts {
-		device := unix.Mkdev(uint32(m.Major), uint32(m.Minor))
-		own = append(own, tableEntry{mountID(m.ID), mountID(m.Parent), device, m.Root, m.Mountpoint})
-	}
 	elsewhere, err := c.coveredElsewhere()
 	return append(coveredIn(own, c.device), elsewhere...), err
+}
+
+func readTable(name string) (table []tableEntry, err error) {
+	text, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := mountinfo.GetMountsFromReader(bytes.NewReader(text), nil)
+	for _, m := range mounts {
+		device := unix.Mkdev(uint32(m.Major), uint32(m.Minor))
+		table = append(table, tableEntry{mountID(m.ID), mountID(m.Parent), device, m.Root, m.Mountpoint})
+	}
+	return table, err
 }
 
 // coveredIn returns the paths within a device that a table's mounts cover.

@@ -4,6 +4,8 @@ package kernel
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math"
 	"os"
 	"slices"
@@ -12,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// This file finds the covers that containers have made, in the kernel's own tables and through no process.
-// From 6.12 on, Linux lists the mount namespaces to root outside any container. Two rules hold:
+// This file finds the covers that containers have made. From 6.12 on, Linux lists the mount namespaces to root
+// outside any container. Any other mount reads the tables of the processes that it can see. Two rules hold:
 //
 //   - What Linux refuses to show, or has unmounted meanwhile, is left out. Otherwise lookups would fail for good.
 //   - A lack of memory or descriptors is an error. Otherwise a cover would go that could have been kept.
@@ -36,6 +38,9 @@ type mountDevices map[mountID]uint64
 
 // coveredElsewhere returns the paths that are covered in other namespaces.
 func (c *Conn) coveredElsewhere() (paths []string, err error) {
+	if !listsNamespaces() {
+		return c.coveredForProcesses()
+	}
 	known, _ := c.otherMounts.Load().(mountDevices)
 	seen := make(mountDevices, len(known))
 	err = visitOtherNamespaces(func(ns namespace) error {
@@ -69,8 +74,49 @@ func (c *Conn) coveredElsewhere() (paths []string, err error) {
 	return paths, os.NewSyscallError("reading the tables of mounts", err)
 }
 
+// listsNamespaces reports whether Linux shows this process the list. Where that cannot be asked, it is taken not to.
+func listsNamespaces() bool {
+	fd, err := unix.Open("/proc/self/ns/mnt", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	next, _, err := stepNamespace(fd, nextNamespace)
+	if err == nil {
+		unix.Close(next)
+	}
+	return err == nil || err == unix.ENOENT
+}
+
+// coveredForProcesses returns the paths that are covered for any process in sight.
+func (c *Conn) coveredForProcesses() (paths []string, err error) {
+	ids, err := processes()
+	seen := map[string]bool{viewOf(Self().ID): true}
+	othersMayEnter := slices.Contains(c.options, "allow_other")
+	for _, id := range ids {
+		view := viewOf(id)
+		if isStranger := view == ""; isStranger && !othersMayEnter || !isStranger && seen[view] {
+			continue
+		}
+		table, err := readTable(fmt.Sprintf("/proc/%d/mountinfo", id))
+		if isShortage(err) {
+			return nil, err
+		}
+		seen[view] = err == nil // It may have ended meanwhile.
+		paths = append(paths, coveredIn(table, c.device)...)
+	}
+	return paths, onlyShortage(err)
+}
+
+// viewOf returns what all processes with one table of mounts have in common, or "" for another user's.
+func viewOf(process uint32) string {
+	namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", process))
+	root, _ := os.Readlink(fmt.Sprintf("/proc/%d/root", process))
+	return namespace + root
+}
+
 func isShortage(err error) bool {
-	return err == unix.ENOMEM || err == unix.EMFILE || err == unix.ENFILE
+	return errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
 }
 
 // onlyShortage returns nil for any other error.
@@ -99,20 +145,29 @@ func visitNamespaces(direction uintptr, visit func(namespace) error) error {
 	}
 	defer func() { unix.Close(fd) }()
 	for {
-		var info struct { // mnt_ns_info
-			_  [2]uint32
-			id namespace
-		}
-		next, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), direction, uintptr(unsafe.Pointer(&info)))
-		if errno != 0 {
-			return onlyShortage(errno)
+		next, id, err := stepNamespace(fd, direction)
+		if err != nil {
+			return onlyShortage(err)
 		}
 		unix.Close(fd)
-		fd = int(next) // It keeps the namespace in the list.
-		if err := visit(info.id); err != nil {
+		fd = next // It keeps the namespace in the list.
+		if err := visit(id); err != nil {
 			return err
 		}
 	}
+}
+
+// stepNamespace opens the neighbour of a namespace in the kernel's list.
+func stepNamespace(fd int, direction uintptr) (next int, id namespace, err error) {
+	var info struct { // mnt_ns_info
+		_  [2]uint32
+		id namespace
+	}
+	opened, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), direction, uintptr(unsafe.Pointer(&info)))
+	if errno != 0 {
+		return 0, 0, errno
+	}
+	return int(opened), info.id, nil
 }
 
 // steadyTable reads a table until two readings agree. Each mount takes a call of its own, and paths
