@@ -42,7 +42,7 @@ func TestAnEarlierVersionsEntryThatCameTooEarlyIsStillVoid(t *testing.T) {
 }
 
 func TestOnlyANodeUpgradesAnOldLedger(t *testing.T) {
-	for _, old := range []uint8{2, 3, 4, 5, 6, 7} {
+	for _, old := range []uint8{2, 3, 4, 5, 6, 7, 8} {
 		s := newStory(t)
 		s.SetVersion(old)
 		s.Restart()
