@@ -1,10 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"path"
 	"slices"
 	"time"
 
@@ -36,6 +33,8 @@ type Watcher struct {
 	oldestPolicy uint64
 	// linkedWrites are the changes that gave linked files at or below the path their versions.
 	linkedWrites map[format.Stamp]bool
+	// linkedFiles are the IDs of those that addLinkedFiles has come upon since this was last cleared.
+	linkedFiles map[format.Stamp]bool
 	// hadLinks says that there may have been such files in the epoch that was reported last.
 	hadLinks bool
 }
@@ -202,118 +201,6 @@ func (w *Watcher) eras(ctx context.Context) ([]watchedEra, error) {
 		policy = before
 		era = watchedEra{tags: at.tags, until: began + 1}
 	}
-}
-
-// findLinkedWrites sets linkedWrites for the epochs that are about to be reported. The
-// path of a change does not tell which other names it has reached, and the file may
-// have lost that name since.
-func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []*proof.Record, eras []watchedEra, names *pathDecrypter) error {
-	w.linkedWrites = nil
-	if !w.hadLinks && !w.seen.holdsLinks() && !slices.ContainsFunc(records, makesLink) {
-		return nil
-	}
-	w.linkedWrites = map[format.Stamp]bool{}
-	before := &View{client: w.client, epoch: w.reported}
-	after := &View{client: w.client, epoch: epoch}
-	for _, record := range records {
-		if err := w.addPassingLinks(ctx, record, eras, names, after); err != nil {
-			return err
-		}
-	}
-	err := before.DiffEntries(ctx, after, w.path, func(d Difference) error {
-		isNewDir := d.After != nil && d.After.IsDir() && (d.Before == nil || !d.Before.IsDir())
-		if isNewDir || d.why == ErrUnprotected { // the diff does not look inside
-			return w.addLinkedFiles(ctx, after, d.Path)
-		}
-		if d.After != nil && !d.After.IsDir() {
-			w.linkedWrites[format.Stamp(d.After.Version)] = true
-		}
-		return nil
-	})
-	if errors.Is(err, ErrUnprotected) {
-		return w.addLinkedFiles(ctx, after, w.path)
-	}
-	if errors.Is(err, ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
-// addPassingLinks sees to the links that no comparison of two states shows: those whose
-// names below the path an epoch took away, and those that it made, whose other names may have gone since.
-func (w *Watcher) addPassingLinks(ctx context.Context, record *proof.Record, eras []watchedEra, names *pathDecrypter, last *View) error {
-	epoch := record.Header.Number + 1
-	previous := &View{client: w.client, epoch: epoch - 1}
-	add := func(h *format.Change, tags format.Path, view *View) error {
-		switch {
-		case slices.ContainsFunc(eras, func(era watchedEra) bool { return era.tags.Within(tags) }):
-			return w.addLinkedFiles(ctx, view, w.path)
-		case !slices.ContainsFunc(eras, func(era watchedEra) bool { return tags.Within(era.tags) }):
-			return nil
-		}
-		name, err := names.decrypt(ctx, h, tags, epoch)
-		if err != nil {
-			return err
-		}
-		return w.addLinkedFiles(ctx, view, name)
-	}
-	for _, n := range record.Counted {
-		for i := 0; n.Result.Status == format.OK && i < len(n.Structure.Update.Changes); i++ {
-			var err error
-			switch h := &n.Structure.Update.Changes[i]; {
-			case h.Action == format.HardLink:
-				err = cmp.Or(add(h, h.Path, last), add(h, h.To, last))
-			case h.Action.Moves():
-				err = cmp.Or(add(h, h.Path, previous), add(h, h.To, previous))
-			case takesAway(h.Action):
-				err = add(h, h.Path, previous)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// addLinkedFiles puts into linkedWrites the version of the file at a path, or of every linked one below it, changed or not.
-// It passes over what this device may not read, and over a directory that has become protected only since.
-func (w *Watcher) addLinkedFiles(ctx context.Context, view *View, name string) error {
-	found, err := view.query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{})
-	if err != nil || found.Status != format.OK {
-		return unlessBarred(err)
-	}
-	if found.Entry.Kind != format.Dir {
-		w.linkedWrites[found.Entry.Version] = true
-		return nil
-	}
-	if !found.holdsLinks() {
-		return nil
-	}
-	_, entries, err := view.ReadDir(ctx, name)
-	if err != nil {
-		return unlessBarred(err)
-	}
-	for _, entry := range entries {
-		if !entry.IsDir() {
-			w.linkedWrites[format.Stamp(entry.Version)] = true
-		} else if err := w.addLinkedFiles(ctx, view, path.Join(name, entry.Name)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func unlessBarred(err error) error {
-	if errors.Is(err, ErrUnprotected) || errors.Is(err, ErrPermission) {
-		return nil
-	}
-	return err
-}
-
-func makesLink(r *proof.Record) bool {
-	isLink := func(h format.Change) bool { return h.Action == format.HardLink }
-	return slices.ContainsFunc(r.Counted, func(n format.Counted) bool { return slices.ContainsFunc(n.Structure.Update.Changes, isLink) })
 }
 
 // changesIn returns what one update did to the watched path. earlier are those before it in its epoch.

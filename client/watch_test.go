@@ -196,11 +196,12 @@ func TestAWatcherReportsOnceWhatNoComparisonShows(t *testing.T) {
 		line    string
 		times   int
 	}{
-		"a link that is removed":       {updates{{client.Link("/outside", "/w/d/l")}, {write}, {client.Unlink("/w/d/l")}}, "write /outside", 1},
-		"a link that is moved out":     {updates{{client.Link("/outside", "/w/d/l")}, {write}, {client.Rename("/w/d/l", "/l")}}, "write /outside", 1},
-		"a link that is left alone":    {updates{{client.Mkdir("/w/d/n", none)}, {client.Link("/outside", "/w/d/n/l")}, {write}, {client.Unlink("/outside")}}, "write /outside", 1},
-		"a directory that is moved in": {updates{{client.Rename("/tree", "/w/d/in"), ensure}}, "mkdir /w/d/in/sub", 0},
-		"a parent that is moved back":  {updates{{client.Rename("/w", "/x")}, {client.Rename("/x", "/w")}}, "rename /w", 1},
+		"a link that is removed":         {updates{{client.Link("/outside", "/w/d/l")}, {write}, {client.Unlink("/w/d/l")}}, "write /outside", 1},
+		"a link that goes in one update": {updates{{client.Link("/outside", "/w/d/l")}, {write, client.Unlink("/w/d/l"), write}}, "write /outside", 1},
+		"a link that is moved out":       {updates{{client.Link("/outside", "/w/d/l")}, {write}, {client.Rename("/w/d/l", "/l")}}, "write /outside", 1},
+		"a link that is left alone":      {updates{{client.Mkdir("/w/d/n", none)}, {client.Link("/outside", "/w/d/n/l")}, {write}, {client.Unlink("/outside")}}, "write /outside", 1},
+		"a directory that is moved in":   {updates{{client.Rename("/tree", "/w/d/in"), ensure}}, "mkdir /w/d/in/sub", 0},
+		"a parent that is moved back":    {updates{{client.Rename("/w", "/x")}, {client.Rename("/x", "/w")}}, "rename /w", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, alice, bob := start(t, 1)

@@ -8,4 +8,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** Cold history finds a job's stamps, and `findOwedToJobs` keeps every structure whose result the slot's last signer had not heard.
 
-**Test.** `job-back-from-an-outage-blames-a-node-for-its-applied-save`.
+**Test.** `TestPruningKeepsWhatAJobHasNotHeardOf`, `job-back-from-an-outage-blames-a-node-for-its-applied-save`.

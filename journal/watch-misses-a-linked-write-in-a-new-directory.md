@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** Such writes were found by comparing two states, where a new directory stands for all in it, and a name that has gone shows no version.
 
-**Fix.** It looks into new directories, at each new link, and at the state just before each epoch that takes a name away. That costs a read for each such change, but only while links are about. A write in the very epoch that removes the inner name is in no state, so no reader of the path could see it, and it is not reported.
+**Fix.** It looks into new directories, at each new link, and at the state just before each epoch that takes a name away. That costs a read for each such change, but only while links are about. A write in the very epoch that removes the inner name is in no state, so it is found by its file's ID.
 
 **Test.** `watch-misses-a-linked-write-in-a-new-directory`, `TestAWatcherReportsOnceWhatNoComparisonShows`.
