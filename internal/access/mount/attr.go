@@ -374,6 +374,16 @@ func (n *node) setLater(attr client.Attr) {
 	u.ModTime, u.AccessTime = cmp.Or(attr.ModTime, u.ModTime), cmp.Or(attr.AccessTime, u.AccessTime)
 }
 
+// redate comes when n's draft is to follow a version that may have been saved after its last write.
+// The file's times must not go back. The caller holds n's lock and mu.
+func (n *node) redate() {
+	var attr client.Attr
+	if n.unsaved.ModTime != nil && !n.draft.isDated {
+		attr.ModTime = new(time.Now())
+	}
+	n.setLater(attr)
+}
+
 // setAttr changes attributes: with the draft if there is one, or else at once.
 // The caller holds n's lock.
 func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) error {
@@ -384,6 +394,7 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 	}
 	if n.draft != nil {
 		f.noteAuthor(ctx, n)
+		n.draft.isDated = n.draft.isDated || attr.ModTime != nil
 		n.draft.byPath = n.draft.byPath || authorOf(ctx).handle == 0
 	}
 	f.mu.Unlock()

@@ -60,8 +60,9 @@ func (d *draft) isRewrite() bool { return d.truncated && d.cut.size == 0 }
 
 // A cut is a truncation that has yet to be saved.
 type cut struct {
-	size int64
-	of   client.Info // the file's newest version when it was called
+	size   int64
+	of     client.Info // the file's newest version when it was called
+	byOpen bool
 	// stands is set if it is saved before its call returns, so that no other save comes after that call.
 	stands bool
 	// fencedSince is set once the history has shown a later write that is, or may be, under a fence.
@@ -236,7 +237,10 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 			return err
 		}
 		if d.mayReplace(&newest) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
 			d.replaces = &newest
+			n.redate()
 			return nil
 		}
 	}

@@ -26,6 +26,8 @@ type shrinkage struct {
 	count, shown    int    // how often another version has shortened it, and the kernel has learnt that
 	cuts, cutsShown int    // the same for truncations on this machine
 	cutter          uint64 // the handle of the last of those, or 0
+	answered        int    // the count when the kernel, holding the inode's lock, was last told the size
+	hurryWriter     func() // ends the wait for pages of the write that has locked the inode, or is nil
 	// storing is held from reading a size to the end of the notice that raises the kernel's to it.
 	storing   sync.Mutex
 	announced atomic.Int64 // that size meanwhile, or 0
@@ -83,11 +85,15 @@ func (f *fileSystem) lowerSizeForReaders(ctx context.Context, n *node) {
 }
 
 // noteCut records that a request has shortened n. The caller holds n's lock.
-func (f *fileSystem) noteCut(n *node, handle uint64) {
+// An open does not lock the inode, so another descriptor's write can return after it, and give the kernel the old size again.
+func (f *fileSystem) noteCut(n *node, handle uint64, byOpen bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.shrinkage.cuts++
 	n.shrinkage.cutter = handle
+	if byOpen && n.writers > 1 {
+		n.shrinkage.count++
+	}
 }
 
 // noteClose records that all calls through a handle have returned.
@@ -99,24 +105,42 @@ func (f *fileSystem) noteClose(n *node, handle uint64) {
 	}
 }
 
+// untilReaderWaits returns a context for a write's wait for pages. It ends if their reader is waiting for that write to unlock the inode.
+func (f *fileSystem) untilReaderWaits(ctx context.Context, n *node) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.shrinkage.hurryWriter = cancel
+	return ctx, cancel
+}
+
 // errGrown says that a file has grown since a read came to its end.
 var errGrown = errors.New("the file has grown")
 
 // checkPadding comes after a read of pages has ended early, at an offset. It returns once the kernel will show no zeros for the rest. That
 // lowers its size before it waits for those pages. If it takes too long, the read fails, and the kernel asks again for the page that it needs.
-func (f *fileSystem) checkPadding(ctx context.Context, n *node, end int64) error {
+func (f *fileSystem) checkPadding(ctx context.Context, n *node, r read, end int64) error {
 	f.mu.Lock()
 	cuts := n.shrinkage.cuts
 	isCut := n.shrinkage.cutsShown < cuts
 	f.mu.Unlock()
 	if f.mayBePadded(n) {
 		go f.syncSize(n)
+		if r.End-r.Start > pageSize {
+			return syscall.EIO // It only reads ahead, and a writer may need those pages to unlock the inode.
+		}
 	} else if !isCut {
 		return nil
 	}
 	brief, cancel := context.WithTimeout(ctx, briefWait)
 	defer cancel()
 	for {
+		f.mu.Lock()
+		mayRiseAgain := n.shrinkage.answered < n.shrinkage.count && n.shrinkage.shown < n.shrinkage.count // as a write at the old end returns
+		if mayRiseAgain && n.shrinkage.hurryWriter != nil {
+			n.shrinkage.hurryWriter()
+		}
+		f.mu.Unlock()
 		size, err := f.askSize(brief, n)
 		if err != nil && (brief.Err() != nil || f.mayBePadded(n)) {
 			return syscall.EIO
@@ -131,7 +155,7 @@ func (f *fileSystem) checkPadding(ctx context.Context, n *node, end int64) error
 		}
 		f.mu.Unlock()
 		switch {
-		case size <= end:
+		case size <= end && !mayRiseAgain:
 			return err
 		case hasGrown:
 			return errGrown
@@ -200,6 +224,7 @@ func (f *fileSystem) setAttrForSync(id uint64, out *fuse.AttrOut) fuse.Status {
 			return fuse.EIO
 		}
 	}
+	n.shrinkage.answered = n.shrinkage.count
 	fillAttr(n, &out.Attr)
 	return fuse.OK
 }

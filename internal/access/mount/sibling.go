@@ -174,6 +174,11 @@ func (f *fileSystem) openSiblings(n *node) []*node {
 // holds no lock, and is not serving a read or a write that goes through pages.
 func (f *fileSystem) showSaved(ctx context.Context, n *node) {
 	f.lowerSizeForReaders(ctx, n)
+	f.showSavedPages(ctx, n)
+}
+
+// showSavedPages is showSaved for a request that has locked n's inode, so that the kernel cannot lower its size yet.
+func (f *fileSystem) showSavedPages(ctx context.Context, n *node) {
 	_ = cmp.Or(f.freshPages(ctx, n), f.showSize(ctx, n)) // If the caller is told to stop, they go on alone.
 	for _, sibling := range f.openSiblings(n) {
 		if !f.isBehind(sibling) {

@@ -46,7 +46,9 @@ type authorship struct {
 	givenUp []uint64    // the handles whose last close has failed to save it
 	fences  []*fileLock // the locks that the mount held meanwhile
 	holders []*fileLock // those of them whose own processes have changed it
-	// employers are those of them whose processes' descendants have.
+	// isDated is set if a program has chosen the file's mtime since the last write.
+	isDated bool
+	// employers are the fences whose processes' descendants have changed it.
 	employers []*fileLock
 	lineages  map[uint32][]uint32 // of its threads, where that was needed
 	locked    bool                // its file was locked meanwhile, so others may be writing other ranges
