@@ -163,9 +163,12 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		}
 		if f.isOpen(n) {
 			followed := f.followAppends(ctx, n)
-			f.lowerSizeForReaders(ctx, n) // A log is followed when it is truncated too.
 			// The kernel names a handle if it asks for a read or a seek, and not for fstat.
-			if h := f.handle(in.Fh()); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && h.reads && !h.direct {
+			h, hasHandle := f.handle(in.Fh()), in.Flags()&fuse.FUSE_GETATTR_FH != 0
+			if !hasHandle || h.reads && !h.direct { // A writer's seek has locked the inode.
+				f.lowerSizeForReaders(ctx, n) // A log is followed when it is truncated too.
+			}
+			if hasHandle && h.reads && !h.direct {
 				if err := f.settleEnd(ctx, n, followed); err != nil {
 					return err
 				}
