@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** The truncation noted the newest version, but its draft was made from the older one that the descriptor had, and replaced the newest.
 
-**Fix.** As for [a truncation by path](truncate-by-path-undoes-locked-writes.md). Reading that code showed a second mistake: an append that came after such an `ftruncate` was kept twice, in its place and at the new end. `keepAppends` now keeps it once.
+**Fix.** As for [a truncation by path](truncate-by-path-undoes-locked-writes.md). Reading that code showed a second mistake: an append that came after such an `ftruncate` was kept twice, in its place and at the new end. It now stays in its place, unless the draft has bytes there.
 
 **Test.** The scenario `ftruncate-zeroes-anothers-append`.

@@ -27,7 +27,7 @@ func TestAnUnsavedEditErasesNoAppendOfAnotherMachine(t *testing.T) {
 		"in place":          {text: "O", want: "One;bob;"},
 		"beside an append":  {text: "O", appended: "alice;", want: "One;bob;alice;"},
 		"beyond the end":    {text: "longer", want: "one;bob;", wantErr: unix.EIO},
-		"lengthened":        {size: 8, want: "one;\x00\x00\x00\x00bob;"},
+		"lengthened":        {size: 9, want: "one;bob;\x00"},
 		"lengthened, wrote": {size: 8, text: "longer", want: "longer\x00\x00bob;"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -302,6 +302,13 @@ func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*d
 func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *client.File) (*draft, error) {
 	d := n.draft
 	info := newer.Info()
+	uncut := *d
+	uncut.truncated = false
+	uncut.atLeast = d.size
+	onlyLengthens := d.cut.size >= d.cut.of.Size && d.cut.of.Size > 0
+	if onlyLengthens && !d.cut.fencedSince && !d.overwritesAppends(&info) {
+		return uncut.layOver(ctx, newer, 0)
+	}
 	if !d.cut.fencedSince {
 		appended, err := f.wasOnlyAppendedTo(ctx, &d.cut.of, newer)
 		if err != nil {
@@ -310,13 +317,6 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 		if appended {
 			return d.keepAppends(ctx, newer)
 		}
-	}
-	uncut := *d
-	uncut.truncated = false
-	uncut.atLeast = d.size
-	onlyLengthens := d.cut.size >= d.cut.of.Size && d.cut.of.Size > 0
-	if onlyLengthens && !d.cut.fencedSince && !d.overwritesAppends(&info) {
-		return uncut.layOver(ctx, newer, 0)
 	}
 	// Only programs that lock ranges expect a truncation's bytes to be mixed with those of others.
 	if !d.isBare() && !f.isLockedInPart(n, 0) {
