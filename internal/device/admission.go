@@ -16,6 +16,8 @@ var ErrOverloaded = fmt.Errorf("%w as fast as requests were made, so this one wa
 const (
 	// queueTarget is how long calls may queue at the nodes. Batches grow with it, and a node's capacity with them.
 	queueTarget = 500 * time.Millisecond
+	// A short deadline lowers that, but not below leastQueueTarget, since the calls behind it wait too.
+	leastQueueTarget = queueTarget / 5
 	// So many calls are never kept waiting. That is also what evens out devices' shares of a full cluster.
 	leastReads, leastUpdates = 4, 1
 
@@ -36,6 +38,8 @@ const (
 //
 //   - While answers come in time, calls are admitted at once, up to most.
 //   - Otherwise about as many are in flight as were answered in that time. The others wait in order.
+//   - Places go to calls that can still be answered in time. One that has waited until its deadline is near
+//     gives way to all others, and one with a short deadline joins only as many as are answered before that.
 //   - Calls are refused only if they keep coming faster than they are answered. A burst, an outage, and a
 //     fixed number of callers (up to largestPool, unless they start together) never do that, however long the wait.
 //
@@ -46,6 +50,7 @@ type admission struct {
 	mu       sync.Mutex
 	inFlight int
 	waiting  list.List // of *waiter, the oldest first
+	late     list.List // of those that have given way, in that order
 
 	fastest, last time.Duration // of the answered calls
 	progressAt    time.Time     // when a call was last answered, or began alone
@@ -58,9 +63,30 @@ type admission struct {
 }
 
 type waiter struct {
-	since   time.Time
-	mayShed bool
-	verdict chan error
+	since    time.Time
+	deadline time.Time // or zero
+	mayShed  bool
+	verdict  chan error
+
+	queue *list.List // that it is in, or nil
+	place *list.Element
+}
+
+func (w *waiter) join(queue *list.List) {
+	w.leave()
+	w.queue, w.place = queue, queue.PushBack(w)
+}
+
+func (w *waiter) leave() {
+	if w.queue != nil {
+		w.queue.Remove(w.place)
+		w.queue = nil
+	}
+}
+
+func (w *waiter) decide(verdict error) {
+	w.leave()
+	w.verdict <- verdict
 }
 
 // backlogGrowth is kept for as long as any call waits.
@@ -80,14 +106,15 @@ func (a *admission) acquire(ctx context.Context, mayShed bool) error {
 		}
 		a.noteProgress(now)
 	}
-	inTime := max(a.last, now.Sub(a.progressAt)) <= a.target() && a.inFlight < a.most
-	if a.halted || a.waiting.Len() == 0 && (inTime || a.hasRoom(now)) {
+	deadline, _ := ctx.Deadline()
+	inTime := max(a.last, now.Sub(a.progressAt)) <= a.targetFor(deadline, now) && a.inFlight < a.most
+	if a.halted || a.waiting.Len() == 0 && (inTime || a.hasRoom(deadline, now)) {
 		a.inFlight++
 		a.mu.Unlock()
 		return nil
 	}
-	w := &waiter{now, mayShed, make(chan error, 1)}
-	place := a.waiting.PushBack(w)
+	w := &waiter{since: now, deadline: deadline, mayShed: mayShed, verdict: make(chan error, 1)}
+	w.join(&a.waiting)
 	if !a.reviewing {
 		a.reviewing = true
 		a.growth = backlogGrowth{sampled: now}
@@ -98,7 +125,7 @@ func (a *admission) acquire(ctx context.Context, mayShed bool) error {
 	case err := <-w.verdict:
 		return err
 	case <-ctx.Done():
-		a.withdraw(place, w)
+		a.withdraw(w)
 		return ctx.Err()
 	}
 }
@@ -113,9 +140,9 @@ func (d *core) explainWait(ctx context.Context, err error) error {
 	return err
 }
 
-func (a *admission) withdraw(place *list.Element, w *waiter) {
+func (a *admission) withdraw(w *waiter) {
 	a.mu.Lock()
-	a.waiting.Remove(place)
+	w.leave()
 	a.mu.Unlock()
 	if len(w.verdict) > 0 && <-w.verdict == nil {
 		a.release(0)
@@ -134,19 +161,42 @@ func (a *admission) release(took time.Duration) {
 		a.last = took
 		a.fastest = min(cmp.Or(a.fastest, took), took)
 	}
-	for a.waiting.Len() > 0 && a.hasRoom(now) {
+	a.admit(now)
+}
+
+func (a *admission) admit(now time.Time) {
+	for w := a.next(now); w != nil && a.hasRoom(w.deadline, now); w = a.next(now) {
 		a.inFlight++
-		a.waiting.Remove(a.waiting.Front()).(*waiter).verdict <- nil
+		w.decide(nil)
 	}
 }
+
+// next returns the waiter whose turn it is, if there is any.
+func (a *admission) next(now time.Time) *waiter {
+	for a.waiting.Len() > 0 {
+		w := a.waiting.Front().Value.(*waiter)
+		needed := min(2*a.target(), mostOf(w.deadline.Sub(w.since)))
+		if w.deadline.IsZero() || w.deadline.Sub(now) >= needed {
+			return w
+		}
+		w.join(&a.late)
+	}
+	if a.late.Len() > 0 {
+		return a.late.Back().Value.(*waiter)
+	}
+	return nil
+}
+
+func mostOf(d time.Duration) time.Duration { return d / 4 * 3 }
 
 // fail ends the wait of all that have no place. If it is for good, places may never be released, so nobody waits again.
 func (a *admission) fail(err error, forGood bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.halted = forGood
-	for a.waiting.Len() > 0 {
-		a.waiting.Remove(a.waiting.Front()).(*waiter).verdict <- err
+	now := time.Now()
+	for w := a.next(now); w != nil; w = a.next(now) {
+		w.decide(err)
 	}
 }
 
@@ -159,6 +209,14 @@ func (a *admission) open() int {
 
 func (a *admission) target() time.Duration { return forDistance(a.fastest) + queueTarget }
 
+// targetFor returns how long the answer to a call with a deadline may take.
+func (a *admission) targetFor(deadline, now time.Time) time.Duration {
+	if deadline.IsZero() {
+		return a.target()
+	}
+	return min(a.target(), max(mostOf(deadline.Sub(now)), a.fastest+leastQueueTarget))
+}
+
 func (a *admission) noteProgress(now time.Time) {
 	a.answered = a.answeredLately(now)
 	a.progressAt = now
@@ -169,23 +227,27 @@ func (a *admission) answeredLately(now time.Time) float64 {
 	return a.answered * math.Exp(-float64(now.Sub(a.progressAt))/float64(a.target()))
 }
 
-func (a *admission) hasRoom(now time.Time) bool {
-	return a.inFlight < min(a.least+int(a.answeredLately(now)), a.most)
+func (a *admission) hasRoom(deadline, now time.Time) bool {
+	share := float64(a.targetFor(deadline, now)) / float64(a.target())
+	return a.inFlight < min(a.least+int(share*a.answeredLately(now)), a.most)
 }
 
 // review runs every reviewEvery while calls wait.
 func (a *admission) review() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.reviewing = a.waiting.Len() > 0
+	now := time.Now()
+	a.admit(now) // a call with a short deadline may have given way
+	waiters := a.waiting.Len() + a.late.Len()
+	a.reviewing = waiters > 0
 	if !a.reviewing {
 		return
 	}
-	now := time.Now()
-	backlog := a.inFlight + a.waiting.Len()
+	backlog := a.inFlight + waiters
 	a.growth.sample(backlog, a.progressAt, now)
 	if a.growth.seconds >= overloadSeconds && backlog > largestPool || now.Before(a.shedUntil) {
-		a.shed(now)
+		a.shed(&a.late, now)
+		a.shed(&a.waiting, now)
 	}
 	time.AfterFunc(reviewEvery, a.review)
 }
@@ -203,15 +265,14 @@ func (g *backlogGrowth) sample(backlog int, answeredAt, now time.Time) {
 	g.sampled = now
 }
 
-func (a *admission) shed(now time.Time) {
-	for place := a.waiting.Front(); place != nil; {
+func (a *admission) shed(queue *list.List, now time.Time) {
+	for place := queue.Front(); place != nil; {
 		w, next := place.Value.(*waiter), place.Next()
 		if now.Sub(w.since) < shedAfter {
 			return
 		}
 		if w.mayShed {
-			a.waiting.Remove(place)
-			w.verdict <- ErrOverloaded
+			w.decide(ErrOverloaded)
 			a.growth.seconds = 0
 			a.growth.highest = 0
 			a.shedUntil = now.Add(overloadLasts)

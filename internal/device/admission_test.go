@@ -99,6 +99,41 @@ func TestALastingOverloadIsShed(t *testing.T) {
 	})
 }
 
+// The cluster goes on with a call whose caller has given up, as it does with a signed update.
+func TestAnOverloadWithDeadlinesKeepsItsGoodput(t *testing.T) {
+	const seconds = 20
+	for _, limit := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second, time.Minute} {
+		for _, times := range []int{2, 3, 10} {
+			withModelCluster(t, func(t *testing.T, m *modelCluster) {
+				var useful atomic.Int64
+				call := func() {
+					ctx, cancel := context.WithTimeout(t.Context(), limit)
+					defer cancel()
+					if m.window.acquire(ctx, true) != nil {
+						return
+					}
+					began := time.Now()
+					m.occupy(m.cost)
+					m.window.release(time.Since(began))
+					if ctx.Err() == nil {
+						useful.Add(1)
+					}
+				}
+				for range 2 { // the first part lets the window settle
+					useful.Store(0)
+					for range times * modelCapacity * seconds {
+						m.calls.Go(call)
+						time.Sleep(m.cost / time.Duration(times))
+					}
+				}
+				if rate := useful.Load() / seconds; rate < modelCapacity*9/10 {
+					t.Errorf("at %d times the capacity, with deadlines of %v, %d calls a second succeed", times, limit, rate)
+				}
+			})
+		}
+	}
+}
+
 func TestNothingElseIsShed(t *testing.T) {
 	for name, load := range map[string]func(*modelCluster){
 		"a burst":            func(m *modelCluster) { m.offer(10*modelCapacity, 3, true) },

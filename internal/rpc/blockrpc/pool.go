@@ -27,9 +27,8 @@ const (
 	idleLimit = 10 * time.Second
 	// backoff is how long a failure is held against a node that is not heard from.
 	backoff = 5 * time.Second
-	// maxPending bounds the bytes that wait for one connection. Each call
-	// counts for callCost more than it carries.
-	maxPending, callCost = 96 << 20, 16 << 10
+	// UsualPending is a new Pool's MaxPending. Each call counts for callCost more than it carries.
+	UsualPending, callCost = 96 << 20, 16 << 10
 	// largeRequest is the size from which a request takes the second connection, where
 	// it does not hold up small ones.
 	largeRequest = 64 << 10
@@ -40,6 +39,8 @@ const (
 type Pool struct {
 	// OnTransfer is set by a client, before its first call. It becomes that of each wire.Conn.
 	OnTransfer func()
+	// MaxPending bounds the bytes that wait for one connection. It may be changed before the first call.
+	MaxPending int64
 
 	endpoint *wire.Endpoint
 	ctx      context.Context
@@ -90,7 +91,7 @@ type dial struct {
 
 // NewPool returns a pool that calls in the name of e.
 func NewPool(e *wire.Endpoint) *Pool {
-	p := &Pool{endpoint: e, idle: idleLimit, peers: map[format.NodeID]*peer{}, zones: map[format.FailureZone]*zoneWatch{}}
+	p := &Pool{MaxPending: UsualPending, endpoint: e, idle: idleLimit, peers: map[format.NodeID]*peer{}, zones: map[format.FailureZone]*zoneWatch{}}
 	p.ctx, p.close = context.WithCancel(context.Background())
 	return p
 }
@@ -136,7 +137,7 @@ func (p *Pool) Call(ctx context.Context, n *format.Node, kind wire.Kind, size in
 	cost := int64(size + callCost)
 	defer l.pending.Add(-cost)
 	defer l.used.mark()
-	if l.pending.Add(cost) > maxPending {
+	if l.pending.Add(cost) > p.MaxPending {
 		return ErrBusy
 	}
 	ctx, cancel := l.limitCall(ctx)

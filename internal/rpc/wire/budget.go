@@ -24,6 +24,9 @@ const (
 type MemoryBudget struct {
 	free  *room
 	outer *MemoryBudget
+
+	small     *MemoryBudget // if set, it has the requests of up to smallSize bytes instead
+	smallSize int
 }
 
 type room struct {
@@ -37,7 +40,22 @@ func NewMemoryBudget(bytes int64) *MemoryBudget {
 }
 
 // Within returns a budget whose requests must fit in b, and then in outer too.
-func (b *MemoryBudget) Within(outer *MemoryBudget) *MemoryBudget { return &MemoryBudget{b.free, outer} }
+func (b *MemoryBudget) Within(outer *MemoryBudget) *MemoryBudget {
+	return &MemoryBudget{free: b.free, outer: outer}
+}
+
+// WithSmall returns a budget whose requests of up to a size have some bytes of their own, so that they never wait for larger ones.
+func (b *MemoryBudget) WithSmall(size int, bytes int64) *MemoryBudget {
+	small := &MemoryBudget{free: &room{Weighted: semaphore.NewWeighted(max(bytes, int64(bufpool.Footprint(size))))}}
+	return &MemoryBudget{free: b.free, outer: b.outer, small: small, smallSize: size}
+}
+
+func (b *MemoryBudget) forSize(size int) *MemoryBudget {
+	if b != nil && b.small != nil && size <= b.smallSize {
+		return b.small
+	}
+	return b
+}
 
 // Recv is conn.Recv for a frame that fits the budget. The caller must Release the
 // size of the body.
@@ -49,7 +67,7 @@ func (b *MemoryBudget) recv(conn *Conn, loan *bufpool.Buffers) (Kind, []byte, er
 	if err != nil {
 		return 0, nil, err
 	}
-	if b != nil && size > freeBytes {
+	if b = b.forSize(size); b != nil && size > freeBytes {
 		if err := b.acquire(conn.open, size); err != nil {
 			return 0, nil, err
 		}
@@ -114,7 +132,7 @@ func (b *MemoryBudget) acquire(ctx context.Context, size int) error {
 
 // Release gives back the room of a frame whose body had a size.
 func (b *MemoryBudget) Release(size int) {
-	for ; b != nil && size > freeBytes; b = b.outer {
+	for b = b.forSize(size); b != nil && size > freeBytes; b = b.outer {
 		b.free.Release(int64(bufpool.Footprint(size)))
 	}
 }

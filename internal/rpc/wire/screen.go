@@ -25,6 +25,7 @@ type untrustedSet struct {
 	mu     sync.Mutex
 	byHost map[string]*list.List // of *screened, the oldest first
 	count  int
+	turns  handshakeTurns
 }
 
 // untrustedSocket socket keeps a stranger within its limits.
@@ -35,6 +36,7 @@ type untrustedSocket struct {
 	place    *list.Element // guarded by the lobby's mutex
 	deadline *time.Timer
 	trusted  atomic.Bool
+	hasTurn  atomic.Bool
 	left     int // bytes that may still be read
 	extra    int // beyond strangerBytes: see Allow
 }

@@ -142,7 +142,6 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, services []Service
 // ServeUntrusted is Serve for a port that anyone can reach. Until the handler calls Trust,
 // a connection has a few kilobytes and seconds, and a place among a limited number.
 func (e *Endpoint) ServeUntrusted(ctx context.Context, l net.Listener, services []Service, handle func(*Conn)) {
-	config := e.config(services...)
 	strangers := &untrustedSet{byHost: map[string]*list.List{}}
 	for number := uint64(1); ; number++ {
 		socket, err := l.Accept()
@@ -158,7 +157,10 @@ func (e *Endpoint) ServeUntrusted(ctx context.Context, l net.Listener, services 
 			defer stranger.leave()
 			defer socket.Close()
 			defer context.AfterFunc(ctx, func() { socket.Close() })()
+			config := e.config(services...)
+			config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, stranger.awaitTurn() }
 			c, err := handshake(context.Background(), socket, newTLSStream(tls.Server, stranger, config))
+			stranger.endTurn()
 			if err == nil {
 				c.Number = number
 				c.untrusted = stranger

@@ -211,6 +211,11 @@ func without(nodes []*format.Node, n *format.Node) []*format.Node {
 // holdAt puts blocks on one node's disk.
 func (s *Store) holdAt(n *format.Node, blocks []pack.Block) error {
 	if s.isSelf(n) {
+		size := int64(sizeOf(blocks))
+		defer s.pendingHere.Add(-size)
+		if pending := s.pendingHere.Add(size); pending > max(pendingBytes, size) {
+			return blockrpc.ErrBusy
+		}
 		return s.hold(blocks)
 	}
 	batch := make(blockrpc.Blocks, len(blocks))

@@ -24,6 +24,7 @@ var Services = []wire.Service{blockrpc.Service}
 const (
 	// How many calls are served at once on one connection. More wait in the socket.
 	clientCalls, nodeCalls = 16, 256
+	smallCall              = 128 << 10
 	// userCalls is for all of one user's connections. A call counts until its answer has been sent.
 	userCalls = 32
 	// workLimit is how long a node works on one call before it lets the caller try another.
@@ -38,6 +39,13 @@ var (
 	// arrivalBytes bounds all clients' requests in memory, those uploads among them, and userArrivalBytes one user's.
 	arrivalBytes     = int64(heap.Buffer(256<<20, 2*wire.MaxFrame))
 	userArrivalBytes = int64(heap.Buffer(64<<20, wire.MaxFrame))
+	// copyBytes bounds all nodes' requests in memory. Those of up to smallCall bytes, which share
+	// a connection with pings and reads, have smallCallBytes instead.
+	copyBytes      = int64(heap.Buffer(256<<20, wire.MaxFrame))
+	smallCallBytes = int64(heap.Buffer(64<<20, 8<<20))
+	// pendingBytes bounds the copies that wait here for any one node's disk, this node's own too.
+	// A third copy outlives its upload, so nothing else does. Repair makes those that find no room.
+	pendingBytes = int64(heap.Buffer(blockrpc.UsualPending, 16<<20))
 )
 
 var (
@@ -102,7 +110,7 @@ func (s *Store) serve(conn *wire.Conn, budget *wire.MemoryBudget, answer wire.La
 	}
 	limit := clientCalls
 	if s.fromNode(conn) {
-		limit, budget = nodeCalls, nil // or two nodes' uploads could wait for each other
+		limit, budget = nodeCalls, s.fromNodes // not the clients' budget, or two nodes' uploads could wait for each other
 	}
 	wire.ServeLargeRPC(budget, conn, limit, s.newLoan, func(kind wire.Kind, request []byte, loan *bufpool.Buffers) (codec.Value, error) {
 		if slices.Contains(nodesOnly, kind) && !s.fromNode(conn) {

@@ -80,19 +80,21 @@ type History interface {
 // concurrent use. Nobody may change a block that was passed to it or returned.
 type Store struct {
 	Config
-	fs         vfs.FS
-	disk       *pack.Store
-	remote     *remote // nil without S3
-	cache      *otter.Cache[format.Hash, []byte]
-	fetcher    *blockrpc.Client
-	pool       *blockrpc.Pool
-	members    atomic.Pointer[membership]
-	purged     atomic.Pointer[func(format.Hash) bool]
-	settled    atomic.Pointer[membership] // that of the last round of repair that left nothing to do
-	reserve    atomic.Pointer[uint64]     // what is left of it while the cluster is full, or nil
-	intake     *semaphore.Weighted        // bytes of clients' uploads in progress
-	inbound    *wire.MemoryBudget
-	userLimits sync.Map // of *quota, by user
+	fs          vfs.FS
+	disk        *pack.Store
+	remote      *remote // nil without S3
+	cache       *otter.Cache[format.Hash, []byte]
+	fetcher     *blockrpc.Client
+	pool        *blockrpc.Pool
+	members     atomic.Pointer[membership]
+	purged      atomic.Pointer[func(format.Hash) bool]
+	settled     atomic.Pointer[membership] // that of the last round of repair that left nothing to do
+	reserve     atomic.Pointer[uint64]     // what is left of it while the cluster is full, or nil
+	intake      *semaphore.Weighted        // bytes of clients' uploads in progress
+	inbound     *wire.MemoryBudget
+	fromNodes   *wire.MemoryBudget
+	pendingHere atomic.Int64 // see pendingBytes
+	userLimits  sync.Map     // of *quota, by user
 
 	generation  atomic.Uint64 // see blockrpc.Pong
 	unconfirmed unconfirmed
@@ -145,6 +147,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		Config: c, fs: fs, disk: disk, timing: t,
 		intake:       semaphore.NewWeighted(intakeBytes),
 		inbound:      wire.NewMemoryBudget(arrivalBytes),
+		fromNodes:    wire.NewMemoryBudget(copyBytes).WithSmall(smallCall, smallCallBytes),
 		watcher:      watcher{peers: map[format.NodeID]*health{}},
 		budget:       rate.NewLimiter(backgroundBytesPerSecond, 4*(format.MaxBlock+readCost)),
 		unwritten:    unwritten{blocks: map[format.Hash]pack.Block{}},
@@ -166,6 +169,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		s.Logger.Warn("a node sent a bad block", "node", id, "block", h)
 	}
 	s.pool = s.fetcher.Pool()
+	s.pool.MaxPending = pendingBytes
 	if b != nil {
 		if err := s.openRemote(b); err != nil {
 			return nil, errors.Join(err, s.Close())

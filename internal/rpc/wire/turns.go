@@ -1,0 +1,93 @@
+package wire
+
+import (
+	"container/list"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"syscall"
+)
+
+var errAbandoned = errors.New("the peer gave up before its handshake had a turn")
+
+// handshakeTurns keeps a crowd that connects at once from taking a listener's cores. It keeps these true:
+//
+//   - At most half of the cores work on the costly step of handshakes, from the peer's hello to the answer.
+//   - No turn is held while waiting for a peer, and none is spent on a peer that has hung up.
+//   - Turns go to the oldest and the newest waiter alternately. So none starves, and however
+//     long the queue is, some are served before they give up.
+type handshakeTurns struct {
+	mu         sync.Mutex
+	taken      int
+	waiting    list.List // of chan struct{}, the oldest first
+	newestNext bool
+}
+
+func (t *handshakeTurns) take() {
+	t.mu.Lock()
+	if t.taken < max(runtime.GOMAXPROCS(0)/2, 1) {
+		t.taken++
+		t.mu.Unlock()
+		return
+	}
+	turn := make(chan struct{})
+	t.waiting.PushBack(turn)
+	t.mu.Unlock()
+	<-turn
+	runtime.Gosched() // Go runs a goroutine that was just woken ahead of all others
+}
+
+func (t *handshakeTurns) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	next := t.waiting.Front()
+	if next == nil {
+		t.taken--
+		return
+	}
+	if t.newestNext {
+		next = t.waiting.Back()
+	}
+	t.newestNext = !t.newestNext
+	close(t.waiting.Remove(next).(chan struct{}))
+}
+
+// awaitTurn is called once the peer's hello has been read. The turn lasts until the next write.
+func (s *untrustedSocket) awaitTurn() error {
+	s.set.turns.take()
+	s.hasTurn.Store(true)
+	if hasHungUp(s.Conn) {
+		return errAbandoned
+	}
+	return nil
+}
+
+func (s *untrustedSocket) endTurn() {
+	if s.hasTurn.CompareAndSwap(true, false) {
+		s.set.turns.release()
+	}
+}
+
+func (s *untrustedSocket) Write(b []byte) (int, error) {
+	s.endTurn()
+	return s.Conn.Write(b)
+}
+
+// hasHungUp reports whether a socket is known to bring nothing more. It does not wait.
+func hasHungUp(socket net.Conn) bool {
+	system, ok := socket.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := system.SyscallConn()
+	if err != nil {
+		return true
+	}
+	var ended bool
+	err = raw.Control(func(fd uintptr) {
+		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		ended = err == nil && n == 0 || err == syscall.ECONNRESET
+	})
+	return ended || err != nil
+}
