@@ -123,21 +123,23 @@ func (s *stateFetcher) takeStored() (lacking []dirRef, err error) {
 	s.queue = s.queue[len(dirs):]
 	err = onAllCores(len(dirs), func(i int) error {
 		d := dirs[i]
-		var items []dirItem
+		var items dirScan
+		var subdirs []dirItem
 		var isBelow, isAbove bool
 		if !d.isHeld {
-			items, isBelow = s.storedDir(&d, s.head.Size)
+			items, subdirs, isBelow = s.storedDir(&d, s.head.Size)
 		}
 		if !isBelow {
-			items, isAbove = s.storedDir(&d, s.above)
+			items, subdirs, isAbove = s.storedDir(&d, s.above)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		switch {
 		case isBelow:
-			s.descend(&d, items, nil)
+			s.descend(&d, subdirs, nil)
 		case isAbove:
-			return s.put(&d, items)
+			s.descend(&d, subdirs, nil)
+			return s.putLayer(layer{d.id, s.head.Size, true}, items)
 		default:
 			d.isHeld = s.below > 1
 			lacking = append(lacking, d)
@@ -151,44 +153,94 @@ func (s *stateFetcher) fetchDirs(dirs []dirRef) error {
 	request := &Request{piece: pieceDirs, head: s.head, span: Span{s.below, s.head.Size}, dirs: dirs}
 	given := map[format.Stamp]bool{}
 	var changed []changedDir
-	var items []dirItem // of the directory that is arriving
-	var failure error   // of this ledger
+	var changes []dirItem     // of the directory that is arriving, if it comes so
+	var arriving *arrivingDir // if it comes whole
 	visit := func(k, page []byte) (err error) {
 		place, isLast := numberIn(k, 0), numberIn(k, 1) == 1
 		if k[0] != answerListing && k[0] != answerChanges || place >= uint64(len(request.dirs)) {
 			return nil
 		}
-		items, err = appendItems(items, bytes.Clone(page))
+		d := &request.dirs[place]
+		asChanges := k[0] == answerChanges && d.isHeld
+		switch {
+		case given[d.id], arriving != nil && (asChanges || arriving.id != d.id):
+			return errForeign
+		case asChanges:
+			changes, err = appendItems(changes, bytes.Clone(page))
+		default:
+			if arriving == nil {
+				arriving = s.expect(d)
+			}
+			err = s.receive(arriving, bytes.Clone(page), isLast)
+		}
 		if err != nil || !isLast {
 			return err
 		}
-		d := &request.dirs[place]
-		switch {
-		case given[d.id]:
-			return errForeign
-		case k[0] == answerChanges && d.isHeld:
-			changed = append(changed, changedDir{*d, items})
-		case d.check(items) != nil:
-			return errForeign
-		default:
-			failure = s.put(d, items)
+		if asChanges {
+			changed = append(changed, changedDir{*d, changes})
 		}
 		given[d.id] = true
-		items = nil
-		return failure
+		changes, arriving = nil, nil
+		return nil
 	}
 	err := s.ask(request, visit, func() bool {
-		items = nil
+		if arriving != nil {
+			s.writeErr = cmp.Or(s.writeErr, s.discard(arriving))
+		}
+		changes, arriving = nil, nil
 		request.dirs = slices.DeleteFunc(slices.Clone(request.dirs), func(d dirRef) bool { return given[d.id] })
-		return len(request.dirs) == 0 || failure != nil
+		return len(request.dirs) == 0 || s.writeErr != nil
 	})
 	if errors.Is(err, errNotGiven) {
 		return fmt.Errorf("directory %d: %w", request.dirs[0].id, err)
 	}
-	if err = cmp.Or(err, failure); err != nil {
+	if err = cmp.Or(err, s.writeErr); err != nil {
 		return err
 	}
 	return onAllCores(len(changed), func(i int) error { return s.putChanges(&changed[i]) })
+}
+
+// An arrivingDir is written as its pages come. Unless they prove right, it must be discarded.
+type arrivingDir struct {
+	dirRef
+	checker *dirChecker
+	writer  *layerWriter
+}
+
+func (s *stateFetcher) expect(d *dirRef) *arrivingDir {
+	w, err := s.beginLayer(layer{d.id, s.head.Size, true})
+	s.writeErr = cmp.Or(s.writeErr, err)
+	return &arrivingDir{*d, newDirChecker(), w}
+}
+
+func (s *stateFetcher) receive(d *arrivingDir, page []byte, isLast bool) error {
+	items, err := appendItems(nil, page)
+	if err = cmp.Or(s.writeErr, err); err != nil {
+		return err
+	}
+	for _, item := range items {
+		if d.checker.add(item) != nil {
+			return errForeign
+		}
+		d.writer.add(item.tag, item.record)
+	}
+	if isLast {
+		if !d.checker.matches(&d.dirRef) {
+			return errForeign
+		}
+		d.writer.flush()
+		s.descend(&d.dirRef, d.checker.subdirs, nil)
+	}
+	s.writeErr = s.commitIfFull(s.batch)
+	return s.writeErr
+}
+
+func (s *stateFetcher) discard(d *arrivingDir) error {
+	for page := range d.writer.pages {
+		s.batch.Delete(d.writer.layer.key(page), nil)
+	}
+	defer s.batch.Reset()
+	return s.batch.Commit(pebble.NoSync)
 }
 
 // A changedDir is a directory, and a layer that is said to make it of the one below.
@@ -199,13 +251,17 @@ type changedDir struct {
 
 // putChanges adds that layer if it gives the right hash, and else has the whole directory asked for.
 func (s *stateFetcher) putChanges(d *changedDir) error {
-	after, err := s.readDir(d.id, s.head.Size)
+	below, _, err := s.scanDir(d.id, s.head.Size)
 	if err != nil {
 		return err
 	}
-	before := after.items
-	after.merge(d.changes, before)
-	isRight := isInOrder(d.changes) && d.check(after.items) == nil
+	after := newDirChecker()
+	var before []dirItem
+	isRight := isInOrder(d.changes)
+	if isRight {
+		before, err = d.applyTo(below, after.add)
+		isRight = err == nil && after.matches(&d.dirRef)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !isRight {
@@ -213,17 +269,38 @@ func (s *stateFetcher) putChanges(d *changedDir) error {
 		s.wholly = append(s.wholly, d.dirRef)
 		return nil
 	}
-	s.descend(&d.dirRef, after.items, before)
-	return s.putLayer(layer{dir: d.id, size: s.head.Size}, d.changes)
+	s.descend(&d.dirRef, after.subdirs, before)
+	return s.putLayer(layer{dir: d.id, size: s.head.Size}, scanOf(d.changes))
 }
 
-// descend queues the directories in one that has been checked. Its earlier items, if they are at hand, tell which have changed.
-func (s *stateFetcher) descend(d *dirRef, items, before []dirItem) {
-	s.held[d.id] = true
-	for _, i := range items {
-		if i.record[0] != dirRecord {
-			continue
+// applyTo visits the items that the changes make of those below. It returns the subdirectories among the latter.
+func (d *changedDir) applyTo(below dirScan, visit func(dirItem) error) (subdirs []dirItem, err error) {
+	unlessRemoval := func(item dirItem) error {
+		if len(item.record) == 0 {
+			return nil
 		}
+		return visit(item)
+	}
+	changes := d.changes
+	err = below(func(item dirItem) error {
+		subdirs = appendIfDir(subdirs, item)
+		for ; len(changes) > 0 && changes[0].compare(item) < 0; changes = changes[1:] {
+			if err := unlessRemoval(changes[0]); err != nil {
+				return err
+			}
+		}
+		if len(changes) > 0 && changes[0].tag == item.tag {
+			return nil
+		}
+		return visit(item)
+	})
+	return subdirs, cmp.Or(err, scanOf(changes)(unlessRemoval))
+}
+
+// descend queues the directories in one that has been checked. Its earlier ones, if they are at hand, tell which have changed.
+func (s *stateFetcher) descend(d *dirRef, subdirs, before []dirItem) {
+	s.held[d.id] = true
+	for _, i := range subdirs {
 		child := dirRef{id: idOf(i.record[dirValueAt:]), hash: format.Hash(i.record[1:]), root: d.root, path: append(slices.Clip(d.path), i.tag)}
 		if at, found := slices.BinarySearchFunc(before, i, dirItem.compare); found {
 			child.isHeld = !bytes.HasPrefix(before[at].record, i.record[:dirValueAt])
@@ -232,18 +309,26 @@ func (s *stateFetcher) descend(d *dirRef, items, before []dirItem) {
 	}
 }
 
-func (s *stateFetcher) put(d *dirRef, items []dirItem) error {
-	s.descend(d, items, nil)
-	return s.putLayer(layer{d.id, s.head.Size, true}, items)
+func (s *stateFetcher) beginLayer(y layer) (w *layerWriter, err error) {
+	if s.above > 0 {
+		err = s.detach(s.batch, y.dir, s.above)
+	}
+	return &layerWriter{batch: s.batch, layer: y}, err
 }
 
-func (s *stateFetcher) putLayer(y layer, items []dirItem) error {
-	if s.above > 0 {
-		if err := s.detach(s.batch, y.dir, s.above); err != nil {
-			return err
-		}
+func (s *stateFetcher) putLayer(y layer, items dirScan) error {
+	w, err := s.beginLayer(y)
+	if err != nil {
+		return err
 	}
-	s.batch.putLayer(y, items)
+	err = items(func(item dirItem) error {
+		w.add(item.tag, item.record)
+		return s.commitIfFull(s.batch)
+	})
+	if err != nil {
+		return err
+	}
+	w.flush()
 	return s.commitIfFull(s.batch)
 }
 
@@ -252,19 +337,20 @@ func (s *stateFetcher) hideIfGone(dir format.Stamp) error {
 	if s.held[dir] {
 		return nil
 	}
-	before, err := s.readDir(dir, s.head.Size)
-	if err != nil || len(before.items) == 0 {
+	before, err := s.readDirUpTo(dir, s.head.Size, s.rangeBytes())
+	if err != errHugeDir && (err != nil || len(before.items) == 0) {
 		return err
 	}
-	return s.putLayer(layer{dir, s.head.Size, true}, nil)
+	return s.putLayer(layer{dir, s.head.Size, true}, scanOf(nil))
 }
 
-func (b *batch) putLayer(y layer, items []dirItem) {
+func (b *batch) putLayer(y layer, items dirScan) error {
 	w := layerWriter{batch: b, layer: y}
-	for _, i := range items {
-		w.add(i.tag, i.record)
-	}
-	w.flush()
+	defer w.flush()
+	return items(func(item dirItem) error {
+		w.add(item.tag, item.record)
+		return nil
+	})
 }
 
 // detach makes what a directory holds at a checkpoint independent of the layers below that.
@@ -276,12 +362,11 @@ func (l *Ledger) detach(b *batch, dir format.Stamp, checkpoint uint64) error {
 	if !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
-	s, err := l.readDir(dir, checkpoint)
+	items, _, err := l.scanDir(dir, checkpoint)
 	if err = cmp.Or(err, l.deleteLayer(b, dir, checkpoint)); err != nil {
 		return err
 	}
-	b.putLayer(layer{dir, checkpoint, true}, s.items)
-	return nil
+	return b.putLayer(layer{dir, checkpoint, true}, items)
 }
 
 func (l *Ledger) deleteLayer(b *batch, dir format.Stamp, size uint64) error {

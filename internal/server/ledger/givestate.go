@@ -69,12 +69,12 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 			})
 		}
 		if layer := changes[i%len(changes)]; len(layer) > 0 {
-			if err := cmp.Or(g.listing(answerChanges, i, layer), g.alive()); err != nil {
+			if err := cmp.Or(g.listing(answerChanges, i, scanOf(layer)), g.alive()); err != nil {
 				return err
 			}
 			continue
 		}
-		items, found := g.storedDir(&dirs[i], checkpoints...)
+		items, _, found := g.storedDir(&dirs[i], checkpoints...)
 		if !found {
 			unmatched = append(unmatched, i)
 		}
@@ -90,7 +90,7 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 		return nil
 	}
 	for _, i := range unmatched {
-		if err := cmp.Or(g.listing(answerListing, i, v.items(&dirs[i])), g.alive()); err != nil {
+		if err := cmp.Or(g.listing(answerListing, i, scanOf(v.items(&dirs[i]))), g.alive()); err != nil {
 			return err
 		}
 	}
@@ -130,13 +130,14 @@ func (g *giver) changes(d *dirRef, s Span) (items []dirItem) {
 }
 
 // storedDir returns a directory, if it has its hash at the last checkpoint of at most one of some sizes.
-func (l *Ledger) storedDir(d *dirRef, sizes ...uint64) ([]dirItem, bool) {
+func (l *Ledger) storedDir(d *dirRef, sizes ...uint64) (items dirScan, subdirs []dirItem, found bool) {
 	for _, size := range sizes {
-		if s, err := l.readDir(d.id, size); err == nil && d.check(s.items) == nil {
-			return s.items, true
+		checker := newDirChecker()
+		if items, _, err := l.scanDir(d.id, size); err == nil && items(checker.add) == nil && checker.matches(d) {
+			return items, checker.subdirs, true
 		}
 	}
-	return nil, false
+	return scanOf(nil), nil, false
 }
 
 func isInOrder(items []dirItem) bool {
@@ -146,20 +147,6 @@ func isInOrder(items []dirItem) bool {
 		}
 	}
 	return true
-}
-
-// check fails unless some items are those of the directory.
-func (d *dirRef) check(items []dirItem) error {
-	if !isInOrder(items) || slices.ContainsFunc(items, func(i dirItem) bool { return len(i.record) == 0 }) {
-		return errLayer
-	}
-	if len(items) == 0 {
-		return errors.New("the directory is not there")
-	}
-	room := merkle.Borrow()
-	defer room.Release()
-	_, err := buildDir(room, d.id, leavesOf(room, items, nil), 0, d.hash)
-	return err
 }
 
 // items returns those of a directory, or none if they cannot be read.
@@ -190,20 +177,19 @@ func (v *View) items(d *dirRef) (items []dirItem) {
 }
 
 // listing writes the items of the directory at a place in the request, if there are any.
-func (g *giver) listing(kind byte, place int, items []dirItem) error {
+func (g *giver) listing(kind byte, place int, items dirScan) error {
+	const notLast, last = 0, 1
 	var page []byte
-	for i, item := range items {
+	err := items(func(item dirItem) (err error) {
+		if len(page) >= pageBytes {
+			err = g.out.put(key(kind, uint64(place), notLast), page)
+			page = page[:0]
+		}
 		page = appendItem(page, item.tag, item.record)
-		var isLast uint64
-		if i == len(items)-1 {
-			isLast = 1
-		} else if len(page) < pageBytes {
-			continue
-		}
-		if err := g.out.put(key(kind, uint64(place), isLast), page); err != nil {
-			return err
-		}
-		page = page[:0]
+		return err
+	})
+	if err != nil || len(page) == 0 {
+		return err
 	}
-	return nil
+	return g.out.put(key(kind, uint64(place), last), page)
 }

@@ -109,6 +109,9 @@ func (ld *loader) dir(dir format.Stamp, want format.Hash, old triestore.Trie) (*
 		return nil, *failure
 	}
 	patch, err := ld.read(dir, want, old)
+	if errors.Is(err, errFullLayer) {
+		return ld.wholeDir(dir, want, old)
+	}
 	if err != nil {
 		ld.failure.Store(new(err))
 		return nil, err
@@ -131,7 +134,49 @@ func (ld *loader) dir(dir format.Stamp, want format.Hash, old triestore.Trie) (*
 	return nil, fmt.Errorf("directory %d does not match its hash", dir)
 }
 
-// read also brings the directory's usage up to date.
+// wholeDir inserts a directory that takes only its subdirectories from the image.
+func (ld *loader) wholeDir(dir format.Stamp, want format.Hash, old triestore.Trie) (*merkle.Node, error) {
+	items, usage, err := ld.ledger.scanDir(dir, ld.size)
+	if err != nil {
+		ld.failure.Store(new(err))
+		return nil, err
+	}
+	trie := trieBuilder{part: func(items []dirItem, depth int) (*merkle.Node, error) {
+		room := merkle.Borrow()
+		defer room.Release()
+		changes, err := ld.changes(room, items, old)
+		if err != nil {
+			return nil, err
+		}
+		leaves := make([]*merkle.Node, len(changes))
+		for i := range changes {
+			leaves[i] = changes[i].Leaf
+		}
+		return ld.ledger.tries.Insert(hashed(room.Build(leaves, depth))), nil
+	}}
+	if err := items(trie.add); err != nil {
+		return nil, err
+	}
+	ld.setUsage(dir, *usage)
+	switch n, err := trie.finish(); {
+	case err != nil:
+		return nil, err
+	case n.Hash() != want:
+		return nil, fmt.Errorf("directory %d does not match its hash", dir)
+	case n.IsStub(): // it had one part
+		return n, nil
+	default:
+		return ld.ledger.tries.Insert(n), nil
+	}
+}
+
+// hashed does that work before Insert takes its lock.
+func hashed(n *merkle.Node) *merkle.Node {
+	n.Hash()
+	return n
+}
+
+// read also brings the directory's usage up to date. It fails with errFullLayer if the image is of no use.
 func (ld *loader) read(dir format.Stamp, want format.Hash, old triestore.Trie) (dirPatch, error) {
 	switch {
 	case old.Hash() == want:
@@ -141,13 +186,12 @@ func (ld *loader) read(dir format.Stamp, want format.Hash, old triestore.Trie) (
 		return dirPatch{}, nil
 	case old != triestore.Trie{}:
 		items, stored, err := ld.ledger.readChanges(dir, ld.since, ld.size)
-		if !errors.Is(err, errFullLayer) {
-			return dirPatch{old, items}, cmp.Or(err, ld.addUsage(dir, old, items, stored))
+		if err == nil {
+			err = ld.addUsage(dir, old, items, stored)
 		}
+		return dirPatch{old, items}, err
 	}
-	s, err := ld.ledger.readDir(dir, ld.size)
-	ld.setUsage(dir, s.dirUsage)
-	return dirPatch{items: s.items}, err
+	return dirPatch{}, errFullLayer
 }
 
 func (ld *loader) setUsage(dir format.Stamp, u dirUsage) {

@@ -1,0 +1,205 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/sys/heap"
+)
+
+// One directory can be larger than a node's memory. So whatever loads, gives, takes or checks all
+// of one has its items go by in order, and holds only a range of them at a time.
+
+// A dirScan visits a directory's items in order. It may be called again.
+type dirScan func(visit func(dirItem) error) error
+
+func scanOf(items []dirItem) dirScan {
+	return func(visit func(dirItem) error) error {
+		for _, item := range items {
+			if err := visit(item); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// rangeBytes is how much of a directory's layers is in memory at once. Each range costs one reading of them all.
+func (l *Ledger) rangeBytes() int { return cmp.Or(l.options.rangeBytes, heap.Buffer(128<<20, 4<<20)) }
+
+// scanDir is readDir for a directory of any size. The usage is right after each whole scan.
+func (l *Ledger) scanDir(dir format.Stamp, size uint64) (dirScan, *dirUsage, error) {
+	small, err := l.readDirUpTo(dir, size, l.rangeBytes())
+	if err != errHugeDir {
+		return scanOf(small.items), &small.dirUsage, err
+	}
+	r := &rangeScanner{Ledger: l, dir: dir, size: size}
+	return func(visit func(dirItem) error) error {
+		r.usage = dirUsage{}
+		return r.scan(format.Tag{}, 0, 0, visit)
+	}, &r.usage, nil
+}
+
+type rangeScanner struct {
+	*Ledger
+	dir   format.Stamp
+	size  uint64
+	usage dirUsage
+}
+
+// scan visits the items whose tags begin with depth bits of a prefix. It expects about some bytes, if that is known.
+func (r *rangeScanner) scan(prefix format.Tag, depth, expected int, visit func(dirItem) error) error {
+	room := r.rangeBytes()
+	if depth == maxPassDepth {
+		room = math.MaxInt
+	}
+	if expected <= room {
+		found, size, err := r.read(prefix, depth, room)
+		if err != nil {
+			return err
+		}
+		if size <= room {
+			var part listing
+			part.merge(found, nil)
+			r.usage.live += part.live
+			r.usage.stored += part.stored
+			return scanOf(part.items)(visit)
+		}
+		expected = size
+	}
+	if err := r.scan(prefix, depth+1, expected/2, visit); err != nil {
+		return err
+	}
+	flipBit(&prefix, depth)
+	return r.scan(prefix, depth+1, expected/2, visit)
+}
+
+// read returns the size of a range's items in all layers, and the items, newest first, if they have room.
+func (r *rangeScanner) read(prefix format.Tag, depth, room int) (found []dirItem, size int, err error) {
+	err = r.eachPage(r.dir, r.size, func(_ layer, _, page []byte) error {
+		for len(page) > 0 {
+			item, rest, err := cutItem(page)
+			if err != nil {
+				return err
+			}
+			page = rest
+			if !hasPrefix(item.tag, prefix, depth) {
+				continue
+			}
+			size += itemBytes(item.record)
+			if size <= room {
+				found = append(found, item.clone())
+			}
+		}
+		return nil
+	})
+	return found, size, err
+}
+
+func (i dirItem) clone() dirItem { return dirItem{i.tag, bytes.Clone(i.record)} }
+
+func flipBit(tag *format.Tag, depth int) { tag[depth/8] ^= 0x80 >> (depth % 8) }
+
+// builtAtOnce is how many leaves a part of a trieBuilder has at most.
+const builtAtOnce = 4096
+
+// A trieBuilder makes a directory's trie of items that come in order, one part after another.
+type trieBuilder struct {
+	// part returns a stub for the trie of some items at a depth. It must not keep them.
+	part func(items []dirItem, depth int) (*merkle.Node, error)
+
+	items  []dirItem      // of the open part
+	prefix format.Tag     // its first len(lefts) bits lead there
+	lefts  []*merkle.Node // the finished half, wherever that way turns right
+	last   format.Tag
+	count  int
+}
+
+// add fails with errLayer unless the item can come next in a directory.
+func (b *trieBuilder) add(item dirItem) error {
+	if len(item.record) == 0 || b.count > 0 && compareTags(&b.last, &item.tag) >= 0 {
+		return errLayer
+	}
+	b.last = item.tag
+	b.count++
+	return b.place(item)
+}
+
+func (b *trieBuilder) place(item dirItem) error {
+	for !hasPrefix(item.tag, b.prefix, len(b.lefts)) {
+		if _, err := b.closePart(); err != nil {
+			return err
+		}
+	}
+	b.items = append(b.items, item)
+	if len(b.items) <= builtAtOnce {
+		return nil
+	}
+	tooMany := b.items
+	b.items = nil
+	b.lefts = append(b.lefts, nil)
+	return scanOf(tooMany)(b.place)
+}
+
+// closePart opens the next part, and returns the largest trie that is finished by that.
+func (b *trieBuilder) closePart() (*merkle.Node, error) {
+	n, err := b.part(b.items, len(b.lefts))
+	if err != nil {
+		return nil, err
+	}
+	b.items = b.items[:0]
+	for depth := len(b.lefts) - 1; depth >= 0; depth-- {
+		flipBit(&b.prefix, depth)
+		if tagBit(&b.prefix, depth) == 1 {
+			b.lefts[depth] = n
+			break
+		}
+		n = merkle.Branch(b.lefts[depth], n)
+		b.lefts = b.lefts[:depth]
+	}
+	return n, nil
+}
+
+func (b *trieBuilder) finish() (*merkle.Node, error) {
+	for {
+		if n, err := b.closePart(); err != nil || len(b.lefts) == 0 {
+			return n, err
+		}
+	}
+}
+
+// A dirChecker hashes the items that are said to be a directory's, and keeps only its subdirectories.
+type dirChecker struct {
+	trie    trieBuilder
+	subdirs []dirItem
+}
+
+func newDirChecker() *dirChecker { return &dirChecker{trie: trieBuilder{part: hashPart}} }
+
+func hashPart(items []dirItem, depth int) (*merkle.Node, error) {
+	room := merkle.Borrow()
+	defer room.Release()
+	return merkle.Stub(room.Build(leavesOf(room, items, nil), depth).Hash(), nil, 0), nil
+}
+
+func (c *dirChecker) add(item dirItem) error {
+	c.subdirs = appendIfDir(c.subdirs, item)
+	return c.trie.add(item)
+}
+
+func appendIfDir(subdirs []dirItem, item dirItem) []dirItem {
+	if len(item.record) > 0 && item.record[0] == dirRecord {
+		return append(subdirs, item.clone())
+	}
+	return subdirs
+}
+
+// matches ends the check. An empty directory matches nothing.
+func (c *dirChecker) matches(d *dirRef) bool {
+	n, err := c.trie.finish()
+	return err == nil && c.trie.count > 0 && n.Hash() == d.hash
+}
