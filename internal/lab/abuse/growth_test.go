@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -38,19 +37,17 @@ func awaitRoom(t *testing.T, ctx context.Context, c *inproc.Cluster) {
 	}
 }
 
-// A burst can outrun the writing of pages. It is then refused, but only until that has caught up.
+// A burst can outrun the writing of pages. It then waits for that, and is never refused.
 func TestATreeThatOutgrowsANodesMemoryStaysWithinIt(t *testing.T) {
 	c := inproc.Start(t, 1, "alice", "bob", "carol", "mallory")
 	c.TreeMemory = 8 << 20
 	c.Restart(0)
 	ctx, mallory := within(t, 3*patience), c.Client("mallory")
-	for part := range 12 {
-		err := addBallast(ctx, mallory, part)
-		for errors.Is(err, client.ErrNoSpace) {
-			time.Sleep(100 * time.Millisecond)
-			err = addBallast(ctx, mallory, part)
+	for part := range 40 {
+		must(t, "mallory adds more than fits", addBallast(ctx, mallory, part))
+		if s := c.Stats(0).Frontend; s.TreeBytes > c.TreeMemory*3/2 { // as a flush ends, its pages count twice
+			t.Fatalf("the tree takes %d bytes", s.TreeBytes)
 		}
-		must(t, "mallory adds more than fits", err)
 	}
 	awaitRoom(t, ctx, c)
 	work(t, c)

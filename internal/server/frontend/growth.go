@@ -18,9 +18,9 @@ const (
 	changeGrowth = 10 << 10
 )
 
-// nearlyFull reports whether the tree has nearly all the memory that it may have.
+// nearlyFull reports whether the tree has nearly all the memory that it may have, and a flush will not mend that.
 func (f *Frontend) nearlyFull(e *ledger.Epoch) bool {
-	return f.TreeMemory > 0 && e.TreeBytes > f.TreeMemory-f.TreeMemory/reserveDivisor
+	return f.TreeMemory > 0 && e.TreeBytes-e.Unflushed > f.TreeMemory-f.TreeMemory/reserveDivisor
 }
 
 // growth returns about the most that a structure can add to the tree.

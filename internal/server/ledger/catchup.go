@@ -276,7 +276,7 @@ func (l *Ledger) append(e *Epoch) error {
 	if err := l.applyAgain(l.Tip(), e); err != nil {
 		return l.failure.set(err)
 	}
-	e.TreeBytes = l.treeBytes()
+	e.TreeBytes, e.Unflushed = l.treeBytes(), l.unflushedBytes()
 	l.mu.Lock()
 	l.publish(e)
 	l.partial = true

@@ -153,7 +153,7 @@ func (b *batch) putDirs(from, to *triestore.Version, size uint64, old dirUsages)
 		now[dir], leaves = t, leaves[n:]
 	}
 	for dir := range d.emptied {
-		b.putLayer(layer{dir, size, true}, nil)
+		b.putLayer(layer{dir, size, true}, scanOf(nil))
 		now[dir] = dirUsage{}
 	}
 	return now, d.Err()

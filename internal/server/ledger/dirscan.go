@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"math"
 
 	"forkguard.dev/forkguard/internal/core/format"

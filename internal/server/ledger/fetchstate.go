@@ -29,6 +29,8 @@ type stateFetcher struct {
 	below uint64 // the size of the checkpoint before
 	above uint64 // the size of the next checkpoint, or 0 if there is none
 
+	writeErr error // a failure of this ledger, which no other source would mend
+
 	mu     sync.Mutex // for the rest, while directories are checked side by side
 	batch  *batch
 	queue  []dirRef              // whose parents have been checked

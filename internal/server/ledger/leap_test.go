@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"maps"
@@ -48,4 +49,49 @@ func TestALeapMovesOnlyWhatHasChanged(t *testing.T) {
 
 func present(l *ledger.Ledger) map[format.Hash]bool {
 	return (&aging{Server: &fx.Server{Archive: ledger.Archive{Ledger: l}}}).presentContents()
+}
+
+// The first source breaks off in each answer, so a part of the directory is written in vain.
+func TestALargeDirectoryIsGivenTakenAndLoadedInRanges(t *testing.T) {
+	a, away := newAging(t), ledger.Options{Dir: "away", FS: vfs.NewMem(), TreeMemory: 4 << 20}
+	a.Options.ReadDirsInRangesOf(100 << 10)
+	away.ReadDirsInRangesOf(70 << 10)
+	a.Restart()
+	halting := giverFunc(func(w io.Writer, r *ledger.Request) error {
+		var answer bytes.Buffer
+		fx.Must(0, a.Give(&answer, r))
+		w.Write(answer.Bytes()[:answer.Len()/2])
+		return io.ErrUnexpectedEOF
+	})
+	both := ledger.Fetch{Sources: []ledger.Source{func(r *ledger.Request, read func(io.Reader) bool) error {
+		if r.AsksForDirs() {
+			from(halting).Sources[0](r, read)
+		}
+		return from(a.Ledger).Sources[0](r, read)
+	}}}
+	for round, updates := range []int{10, 1} { // the second time only the changes are given
+		for update := range updates {
+			dir := fmt.Sprint("d", round, "-", update)
+			changes := []format.Change{fx.Do(format.MakeDir, dir), a.write(dir + "/f"), a.write("d0-0/f")}
+			for i := range 1000 {
+				changes = append(changes, a.write(fmt.Sprint(update, "-", i+500*round)))
+			}
+			changes = append(changes, fx.Do(format.Remove, fmt.Sprint(update, "-", round)))
+			if status := a.save(fx.Update(a.client.Policy, changes...), 0); status != format.OK {
+				t.Fatal(status)
+			}
+			fx.Must(0, a.Checkpoint(unpaced))
+		}
+		a.limit(ledger.Limits{Horizon: a.Size()})
+		fx.Must(0, a.Checkpoint(unpaced))
+		l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), both)
+		if fx.Must(0, err); !leapt || !maps.Equal(present(l), a.presentContents()) {
+			t.Errorf("in round %d it has other files, or has not leapt (%v)", round, leapt)
+		}
+		l.Close()
+		usage := a.RootUsage()
+		if a.Restart(); a.RootUsage() != usage {
+			t.Errorf("the directory's usage was %s, and is %s after a restart", usage, a.RootUsage())
+		}
+	}
 }

@@ -63,6 +63,8 @@ func (n *imageNote) Code(c *codec.Coder) {
 type flusher struct {
 	due      atomic.Pointer[dueFlush] // one that has begun, and is not being written
 	hurry    atomic.Bool              // the next one is wanted already
+	awaited  atomic.Bool              // by MakeRoom
+	failing  atomic.Bool              // the last one was not written
 	stopping atomic.Bool
 	running  sync.WaitGroup
 	began    time.Time // the last one, or the ledger
@@ -78,7 +80,7 @@ const maxImageAge = 5 * time.Minute
 
 // freezeTree begins a flush of the tip's tree, if one is wanted. Nothing may be applied meanwhile.
 func (l *Ledger) freezeTree() {
-	isFull := l.tries.WantsFlush()
+	isFull := l.tries.WantsFlush() || l.flusher.awaited.Load()
 	isOld := l.PageStats().Bytes > 0 && time.Since(l.flusher.began) > maxImageAge
 	if !isFull && !isOld {
 		return
@@ -104,6 +106,7 @@ func (l *Ledger) flushTree(size uint64) {
 	l.flusher.running.Go(func() {
 		logger, began := cmp.Or(l.options.Logger, slog.Default()), time.Now()
 		err := due.Write(due.note, l.flusher.pace())
+		l.flusher.failing.Store(err != nil)
 		if err == nil {
 			logger.Debug("flushed the tree", "took", time.Since(began))
 		} else if !errors.Is(err, errClosing) {
@@ -111,6 +114,28 @@ func (l *Ledger) flushTree(size uint64) {
 			l.flusher.due.Store(due)
 		}
 	})
+}
+
+// unflushedBytes returns how much of treeBytes is only waiting for a flush. Only the goroutine that applies may call it.
+func (l *Ledger) unflushedBytes() int {
+	if l.flusher.failing.Load() {
+		return 0
+	}
+	return l.tries.Flushable()
+}
+
+// MakeRoom has the tree flushed, by way of a checkpoint, and waits until that has ended. The goroutine that
+// applies calls it when updates outrun the flushes. If it fails, no epoch is Unflushed until one has succeeded.
+func (l *Ledger) MakeRoom(checkpoint func() error) {
+	l.flusher.awaited.Store(true)
+	defer l.flusher.awaited.Store(false)
+	err := checkpoint()
+	l.saving.Lock() // so that no other flush starts
+	defer l.saving.Unlock()
+	l.flusher.running.Wait()
+	if err != nil {
+		l.flusher.failing.Store(true)
+	}
 }
 
 var errClosing = errors.New("the ledger is closing")
@@ -124,7 +149,7 @@ func (f *flusher) pace() triestore.Pace {
 		if f.stopping.Load() {
 			return errClosing
 		}
-		if f.hurry.Load() {
+		if f.hurry.Load() || f.awaited.Load() {
 			return nil
 		}
 		err := sync()

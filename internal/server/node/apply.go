@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,16 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	if b.ledger.Backlog() > heap.Buffer(maxBacklog, maxBacklog/8) || r.node.blocks.Backlogged() {
 		r.awaitCheckpoint(b.ledger)
 	}
+	if slices.ContainsFunc(epochs, r.outrunsFlushes) {
+		b.ledger.MakeRoom(r.checkpoint)
+	}
+}
+
+// outrunsFlushes reports whether an epoch leaves the tree so little memory that the next must wait for a flush.
+// That is well before the frontend rations the rest, so it knows by then whether flushes work.
+func (r *replica) outrunsFlushes(e *ledger.Epoch) bool {
+	limit := r.node.config.TreeMemory
+	return limit > 0 && len(e.Counted) > 0 && e.Unflushed > 0 && e.TreeBytes > limit/4*3
 }
 
 // announce runs tell after all that came before, in the background if it may.

@@ -37,6 +37,14 @@ func (f *Store) WantsFlush() bool {
 	return f.pages != nil && (f.spill != nil || f.used-f.superseded > f.arenaLimit())
 }
 
+// Flushable returns how much of Used flushes would free, or 0 if that is not worth one. Only the writer may call it.
+func (f *Store) Flushable() int {
+	if f.pages == nil || f.inArenas() <= f.arenaLimit() {
+		return 0
+	}
+	return f.inArenas()
+}
+
 // Freeze begins a flush of the newest version. It returns nil while the last one has not
 // reached its last step. Only the writer may call it, and not during an edit.
 func (f *Store) Freeze() *Flush {
