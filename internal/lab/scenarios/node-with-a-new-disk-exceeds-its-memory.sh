@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
-# Nodes with 256 MiB hold a directory of a few hundred thousand entries within that. With all load stopped, one gets
-# an empty disk, and its anonymous memory passes the budget while it catches up. A real limit would kill it. Breaks B87.
-# Cause, not proved: replaying old history (internal/server/ledger/backfill.go) takes memory beyond the budget's parts.
+# Nodes with 256 MiB hold a directory of a few hundred thousand entries. One gets an empty disk, and must
+# stay within its budget while it catches up.
 # The budget is told, not enforced, as in node-ignores-its-memory-cap.sh. CONTROL=1: the node is only killed.
-# Open bug: expected to fail.
 # Runs alone: it loads the whole machine.
 [ -n "$UNSHARED" ] || UNSHARED=1 exec unshare --mount bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"

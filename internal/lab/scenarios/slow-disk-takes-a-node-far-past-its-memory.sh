@@ -1,8 +1,6 @@
 #!/bin/bash
-# Five nodes with 256 MiB each, and an empty tree. Each sync on one of them takes five seconds, while one user saves one large file.
-# That node's memory passes its budget, so a real limit would kill it. Promise B87.
-# Cause: third copies outlive their uploads, and calls from nodes are read with no budget, 256 at once on each connection
-# (serve in internal/server/blocks/serve.go). Only each sender's maxPending (internal/rpc/blockrpc/pool.go) bounds them: 96 MiB a peer.
+# Five nodes have 256 MiB each. Each sync on one of them takes five seconds, while a user saves one large file.
+# The copies that wait for that disk must not take its node past the budget.
 # The budget is told, not enforced, as in node-ignores-its-memory-cap.sh. CONTROL=1 delays each sync by only a microsecond.
 . "$(dirname "$0")/nodes.bash"
 is_traced() { ! grep -q '^TracerPid:\s*0' /proc/$1/task/*/status; }

@@ -1,11 +1,7 @@
 #!/usr/bin/env bash
 # Three nodes with 15% of a core each carry 1,000 devices, each with one read every two seconds. All nodes then pause for 5 s.
-# For 20 to 50 s more they answer nothing, since their time goes to handshakes that the devices have given up.
-# Breaks the aim of a recovery within seconds in journal/overload-and-floods.md (docs/known-issues.md allows 4 s).
-# Cause: a device gives a dial 0.5 to 4 s and tries again within 250 ms for ever (silenceLimit and maxBackoff in
-# internal/device/session.go), and ServeUntrusted in internal/rpc/wire runs all handshakes at once, abandoned ones too.
+# They must soon carry the load again, though every device connects anew.
 # CONTROL=1 leaves out the pause. DEVICES and PERCENT (of a core, for each node) change the scale.
-# Open bug: expected to fail.
 # Runs alone: it loads the whole machine.
 . "$(dirname "$0")/lib.bash"
 devices=${DEVICES:-1000} pause=5s; [ -z "$CONTROL" ] || pause=0s

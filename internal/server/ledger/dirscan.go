@@ -27,8 +27,8 @@ func scanOf(items []dirItem) dirScan {
 	}
 }
 
-// rangeBytes is how much of a directory's layers is in memory at once. Each range costs one reading of them all.
-func (l *Ledger) rangeBytes() int { return cmp.Or(l.options.rangeBytes, heap.Buffer(128<<20, 4<<20)) }
+// rangeBytes is how much of a directory's layers is in memory at once.
+func (l *Ledger) rangeBytes() int { return cmp.Or(l.options.rangeBytes, heap.Buffer(256<<20, 8<<20)) }
 
 // scanDir is readDir for a directory of any size. The usage is right after each whole scan.
 func (l *Ledger) scanDir(dir format.Stamp, size uint64) (dirScan, *dirUsage, error) {
@@ -36,18 +36,38 @@ func (l *Ledger) scanDir(dir format.Stamp, size uint64) (dirScan, *dirUsage, err
 	if err != errHugeDir {
 		return scanOf(small.items), &small.dirUsage, err
 	}
-	r := &rangeScanner{Ledger: l, dir: dir, size: size}
+	r := &rangeScanner{Ledger: l}
+	err = l.eachPage(dir, size, r.notePage)
 	return func(visit func(dirItem) error) error {
 		r.usage = dirUsage{}
-		return r.scan(format.Tag{}, 0, 0, visit)
-	}, &r.usage, nil
+		return r.scan(format.Tag{}, 0, r.bytes, visit)
+	}, &r.usage, err
 }
 
 type rangeScanner struct {
 	*Ledger
-	dir   format.Stamp
-	size  uint64
+	pages []pageSpan // the newest layer first
+	bytes int        // in them
 	usage dirUsage
+}
+
+// A pageSpan says which tags a page may have.
+type pageSpan struct {
+	key         []byte
+	first, last format.Tag
+}
+
+func (s *pageSpan) meets(prefix format.Tag, depth int) bool {
+	return hasPrefix(s.first, prefix, depth) || compareTags(&s.first, &prefix) < 0 && compareTags(&prefix, &s.last) <= 0
+}
+
+func (r *rangeScanner) notePage(_ layer, k, page []byte) error {
+	items, err := appendItems(nil, page)
+	if len(items) > 0 {
+		r.pages = append(r.pages, pageSpan{bytes.Clone(k), items[0].tag, items[len(items)-1].tag})
+		r.bytes += len(page)
+	}
+	return err
 }
 
 // scan visits the items whose tags begin with depth bits of a prefix. It expects about some bytes, if that is known.
@@ -79,13 +99,17 @@ func (r *rangeScanner) scan(prefix format.Tag, depth, expected int, visit func(d
 
 // read returns the size of a range's items in all layers, and the items, newest first, if they have room.
 func (r *rangeScanner) read(prefix format.Tag, depth, room int) (found []dirItem, size int, err error) {
-	err = r.eachPage(r.dir, r.size, func(_ layer, _, page []byte) error {
-		for len(page) > 0 {
-			item, rest, err := cutItem(page)
-			if err != nil {
-				return err
-			}
-			page = rest
+	var items []dirItem
+	for _, span := range r.pages {
+		if !span.meets(prefix, depth) {
+			continue
+		}
+		page, closer, err := r.db.Get(span.key)
+		if err != nil {
+			return nil, 0, err
+		}
+		items, err = appendItems(items[:0], page)
+		for _, item := range items {
 			if !hasPrefix(item.tag, prefix, depth) {
 				continue
 			}
@@ -94,9 +118,11 @@ func (r *rangeScanner) read(prefix format.Tag, depth, room int) (found []dirItem
 				found = append(found, item.clone())
 			}
 		}
-		return nil
-	})
-	return found, size, err
+		if err := cmp.Or(err, closer.Close()); err != nil {
+			return nil, 0, err
+		}
+	}
+	return found, size, nil
 }
 
 func (i dirItem) clone() dirItem { return dirItem{i.tag, bytes.Clone(i.record)} }

@@ -129,10 +129,10 @@ func (s *stateFetcher) takeStored() (lacking []dirRef, err error) {
 		var subdirs []dirItem
 		var isBelow, isAbove bool
 		if !d.isHeld {
-			items, subdirs, isBelow = s.storedDir(&d, s.head.Size)
+			items, subdirs, isBelow = s.storedDir(&d, s.Err, s.head.Size)
 		}
 		if !isBelow {
-			items, subdirs, isAbove = s.storedDir(&d, s.above)
+			items, subdirs, isAbove = s.storedDir(&d, s.Err, s.above)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -74,7 +74,7 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 			}
 			continue
 		}
-		items, _, found := g.storedDir(&dirs[i], checkpoints...)
+		items, _, found := g.storedDir(&dirs[i], g.alive, checkpoints...)
 		if !found {
 			unmatched = append(unmatched, i)
 		}
@@ -130,10 +130,17 @@ func (g *giver) changes(d *dirRef, s Span) (items []dirItem) {
 }
 
 // storedDir returns a directory, if it has its hash at the last checkpoint of at most one of some sizes.
-func (l *Ledger) storedDir(d *dirRef, sizes ...uint64) (items dirScan, subdirs []dirItem, found bool) {
+// It calls progress after each part of a large one.
+func (l *Ledger) storedDir(d *dirRef, progress func() error, sizes ...uint64) (items dirScan, subdirs []dirItem, found bool) {
 	for _, size := range sizes {
 		checker := newDirChecker()
-		if items, _, err := l.scanDir(d.id, size); err == nil && items(checker.add) == nil && checker.matches(d) {
+		check := func(item dirItem) error {
+			if err := checker.add(item); err != nil || checker.trie.count%builtAtOnce != 0 {
+				return err
+			}
+			return progress()
+		}
+		if items, _, err := l.scanDir(d.id, size); err == nil && items(check) == nil && checker.matches(d) {
 			return items, checker.subdirs, true
 		}
 	}
