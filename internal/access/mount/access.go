@@ -161,6 +161,9 @@ func (c caller) withoutPrivilege(info *client.Info) fs.FileMode {
 
 func (f *fileSystem) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		if err := f.confirmViewed(ctx, n); err != nil { // It may be for a chdir.
+			return err
+		}
 		if err := f.recheck(ctx, n); err != nil {
 			return err
 		}

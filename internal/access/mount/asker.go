@@ -24,14 +24,16 @@ const (
 
 // An asker is a thread that was given a node under a name, and has made no request of that entry since.
 type asker struct {
-	thread  kernel.Thread
-	name    alias
-	at      time.Time // is set only for a thread with no number
-	refused bool      // it has been refused the node under another name once
+	thread   kernel.Thread
+	name     alias
+	at       time.Time // is set only for a thread with no number
+	viewedAt string    // the path at which a stale view has shown the node, if one has
+	refused  bool      // it has been refused the node under another name once
 }
 
 // noteAsker records that a lookup is answered with n. The caller holds mu.
-func (n *node) noteAsker(thread kernel.Thread, name alias) {
+func (n *node) noteAsker(found *finding) {
+	thread, name := found.thread, found.alias
 	crowded := len(n.askers) >= manyAskers
 	n.askers = slices.DeleteFunc(n.askers, func(a asker) bool {
 		if a.thread == 0 {
@@ -43,7 +45,17 @@ func (n *node) noteAsker(thread kernel.Thread, name alias) {
 	if thread == 0 {
 		a.at = time.Now()
 	}
+	if found.fromView && n.info.IsDir() {
+		a.viewedAt = found.path
+	}
 	n.askers = append(n.askers, a)
+}
+
+// hasMisled reports whether a stale view has just led a thread to n by a path that n is now known to have left. The caller holds mu.
+func (n *node) hasMisled(thread kernel.Thread) bool {
+	return thread != 0 && slices.ContainsFunc(n.askers, func(a asker) bool {
+		return a.thread == thread && a.viewedAt != "" && a.viewedAt != n.path()
+	})
 }
 
 // noteUse records that a thread has made a request of n's entry, and so is not between a rename's lookups. The caller holds mu.
@@ -101,20 +113,17 @@ func (f *fileSystem) confirmLinks(ctx context.Context, found *finding) error {
 	return ctx.Err()
 }
 
-// keepApart returns the node for a lookup that has found n, or nil for a new one. With that, a rename reaches the mount,
-// which has the kernel look again. A node with unsaved writes or covers can have no stand-in, so the lookup itself asks
-// for that. The caller holds mu.
-func (f *fileSystem) keepApart(n *node, found *finding) (*node, error) {
+// keepApart fails a lookup that has found n, if it may be the second of a rename. On ESTALE the kernel
+// starts any call again, so a rename then misses its old name, and other calls get n. The caller holds mu.
+func (f *fileSystem) keepApart(n *node, found *finding) error {
 	a := n.renamer(found)
 	switch {
 	case a == nil:
-		return n, nil
-	case n.draft == nil && !found.hasCovers:
-		return nil, nil
+		return nil
 	case f.kernelNames[found.alias] != nil && !a.refused:
 		a.refused = true // On an error for a name that it has, the kernel only repeats the lookup.
 	default:
 		n.forgetAsker(found.thread)
 	}
-	return nil, syscall.ESTALE
+	return syscall.ESTALE
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // The kernel would report success for the rename, and send no request.
-func TestTheTwoLookupsOfARenameThatHasLostGiveTwoNodes(t *testing.T) {
+func TestTheSecondLookupOfARenameThatHasLostStartsItAgain(t *testing.T) {
 	none := client.Attr{}
 	file := client.Write("/job", nil, none)
 	for name, c := range map[string]struct {
@@ -46,14 +46,13 @@ func TestTheTwoLookupsOfARenameThatHasLostGiveTwoNodes(t *testing.T) {
 				for range lookups {
 					var out fuse.EntryOut
 					status := b.fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: thread}}, "taken", &out)
-					if out.NodeId == source || !status.Ok() && status != fuse.Status(syscall.ESTALE) {
+					if status != fuse.Status(syscall.ESTALE) {
 						t.Fatalf("the old name gave node %d, and the new one %d, %v", source, out.NodeId, status)
 					}
 				}
-				if c.written {
-					return // The lookup has ended the call.
+				if b.walkTo("job") != 0 || b.walkTo("taken") != source {
+					t.Error("on the second try, the entry has not moved with its node")
 				}
-				b.wantStale(b.fs.Rename(nil, &fuse.RenameIn{InHeader: fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, Newdir: fuse.FUSE_ROOT_ID}, "job", "taken"))
 			})
 		}
 	}

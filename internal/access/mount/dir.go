@@ -26,6 +26,9 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 		if f.queue.isEmpty() {
 			f.snapshot.expectReads() // Whoever lists a directory mostly looks at its entries next.
 		}
+		if err := f.confirmViewed(ctx, dir); err != nil {
+			return err
+		}
 		if err := cmp.Or(f.recheck(ctx, dir), f.allow(ctx, caller(in.Caller), dir, fuse.R_OK)); err != nil {
 			return err
 		}

@@ -13,10 +13,12 @@ import (
 
 // A handle says how a file was opened. All of the file's state is in its node.
 type handle struct {
-	node   *node
-	opener uint32 // the thread that opened it
-	reads  bool
-	writes bool
+	node       *node
+	opener     uint32 // the thread that opened it
+	accessMode uint32
+	openedAt   uint64 // see kernel.Uptime
+	reads      bool
+	writes     bool
 	// hasWritten is set once a change may have come through it.
 	hasWritten bool
 	// created is set if the file was new, and nobody else had it open.
@@ -36,7 +38,7 @@ type handle struct {
 func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) {
 	n.noteOpening(who, flags)
 	n.kernelSize.noteReturn(who.Pid)
-	h := handle{node: n, opener: who.Pid, writes: wanted(flags)&fuse.W_OK != 0}
+	h := handle{node: n, opener: who.Pid, accessMode: flags & syscall.O_ACCMODE, openedAt: kernel.Uptime(), writes: wanted(flags)&fuse.W_OK != 0}
 	h.reads = wanted(flags)&fuse.R_OK != 0
 	h.created = n.isNew && n.opens == 0
 	h.appends = h.writes && flags&syscall.O_APPEND != 0

@@ -25,11 +25,12 @@ const holdersDir = "holders"
 
 // A holding describes a lock to later processes. It is stored as JSON.
 type holding struct {
-	Folder uint64 // the inode number of holdersDir, which a copy of the home does not share
-	Mount  kernel.Process
-	Taker  kernel.Process
-	File   kernel.FileID
-	Path   string
+	Folder         uint64 // the inode number of holdersDir, which a copy of the home does not share
+	Mount          kernel.Process
+	Taker          kernel.Process
+	File           kernel.FileID
+	Path           string
+	kernel.Opening // of the descriptor through which it was taken
 
 	stored string // its own file
 	holder uint32 // the process that was last found to have File open
@@ -47,8 +48,8 @@ func (f *fileSystem) holdingOf(l *fileLock) string {
 	return filepath.Join(f.TempDir, holdersDir, fmt.Sprint(self.ID, "-", self.Started, "-", l.serial))
 }
 
-// storeHolding comes before a program is told that it has l.
-func (f *fileSystem) storeHolding(l *fileLock) error {
+// storeHolding comes before a program is told that it has l through a handle.
+func (f *fileSystem) storeHolding(l *fileLock, through handle) error {
 	l.storing.Lock()
 	defer l.storing.Unlock()
 	f.mu.Lock()
@@ -63,6 +64,7 @@ func (f *fileSystem) storeHolding(l *fileLock) error {
 		return client.LocalError(err)
 	}
 	h.Folder, h.Taker = inodeAt(filepath.Dir(name)), kernel.FindProcess(taker)
+	h.Opening = kernel.Opening{Mode: through.accessMode, At: through.openedAt, By: kernel.Thread(through.opener).Process()}
 	data, _ := json.Marshal(h) // It has only numbers and a string.
 	if err := os.WriteFile(name, data, 0o600); err != nil {
 		_ = os.Remove(name) // The next process removes one that it cannot read.
@@ -115,7 +117,7 @@ func loadEarlierLocks(home string) *earlierLocks {
 
 // isHeld reports whether a program may still take h for its own.
 func (h *holding) isHeld() bool {
-	search := kernel.Search{File: h.File, MayBeServed: h.Mount.IsRunning()}
+	search := kernel.Search{File: h.File, Opening: h.Opening, MayBeServed: h.Mount.IsRunning()}
 	if open, known := search.IsOpenIn(h.holder); open || !known && h.holder == h.Taker.ID && h.Taker.IsRunning() {
 		return true
 	}

@@ -279,7 +279,7 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 			f.shareDraft(ctx, open)
 		}
 	}
-	err = cmp.Or(f.storeHolding(l), f.showNewestToAll(ctx, n), f.showNewestWAL(ctx, l, r))
+	err = cmp.Or(f.storeHolding(l, f.handle(in.Fh)), f.showNewestToAll(ctx, n), f.showNewestWAL(ctx, l, r))
 	if err != nil && !wasHeld {
 		f.mu.Lock()
 		defer f.mu.Unlock()

@@ -120,10 +120,10 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 	confirmed := f.leaseConfirms(known) && (dir.isRoot() || f.leaseConfirms(dir))
 	f.mu.Lock()
 	found := finding{alias: alias{dir, name}, thread: thread, asked: time.Now(), began: f.serial}
-	if confirmed && dir.children[name] == known {
+	if confirmed && dir.children[name] == known && known.renamer(&found) == nil {
 		defer f.mu.Unlock()
 		known.fromView = false
-		known.noteAsker(thread, found.alias)
+		known.noteAsker(&found)
 		known.lookups++
 		return known, nil
 	}
@@ -174,7 +174,7 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 		err = syscall.ESTALE // A second node would lack them.
 	}
 	if n != nil {
-		n, err = f.keepApart(n, &found)
+		err = f.keepApart(n, &found)
 	}
 	if err != nil {
 		return nil, err
@@ -219,7 +219,7 @@ func (f *fileSystem) giveName(n *node, found *finding) *node {
 	}
 	n.addName(found.dir, found.name)
 	n.fromView = found.fromView
-	n.noteAsker(found.thread, found.alias)
+	n.noteAsker(found)
 	f.noteSeen(n, found.path, found.info)
 	n.lookups++
 	return n
@@ -278,7 +278,7 @@ func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) (*node,
 	f.mu.Lock()
 	nodes := f.nodesOf(found.info)
 	isNamed := slices.Contains(nodes, found.dir.children[found.name])
-	inSameParent := slices.IndexFunc(nodes, func(n *node) bool { return n.parent == found.dir && !n.fromView })
+	inSameParent := slices.IndexFunc(nodes, func(n *node) bool { return n.parent == found.dir })
 	f.mu.Unlock()
 	if isNamed || len(nodes) == 0 {
 		return nil, nil

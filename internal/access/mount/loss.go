@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
@@ -196,7 +195,7 @@ func (f *fileSystem) processOf(thread uint32) uint32 {
 	if last := f.lastProcess.Load(); kernel.Thread(thread).IsIn(last) {
 		return last
 	}
-	process, _ := strconv.ParseUint(kernel.Thread(thread).Status()["Tgid"], 10, 32)
-	f.lastProcess.Store(uint32(process))
-	return uint32(process)
+	process := kernel.Thread(thread).Process()
+	f.lastProcess.Store(process)
+	return process
 }

@@ -22,7 +22,7 @@ import (
 
 // newInfo checks that who may add to dir, and describes the new entry.
 func (f *fileSystem) newInfo(ctx context.Context, who caller, dir *node, name string, mode fs.FileMode) (client.Info, error) {
-	if err := f.allow(ctx, who, dir, fuse.W_OK|fuse.X_OK); err != nil {
+	if err := cmp.Or(f.allow(ctx, who, dir, fuse.W_OK|fuse.X_OK), f.checkUncovered(dir, name)); err != nil {
 		return client.Info{}, err
 	}
 	now, parent := time.Now(), f.infoOf(dir)
@@ -202,7 +202,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		if n == nil {
 			return syscall.ESTALE
 		}
-		if err := cmp.Or(f.permitRemove(ctx, caller(h.Caller), dir, n), f.gatherTwins(ctx, n)); err != nil {
+		if err := cmp.Or(f.permitRemove(ctx, caller(h.Caller), dir, n), f.checkUncovered(dir, name), f.gatherTwins(ctx, n)); err != nil {
 			return err
 		}
 		return n.with(ctx, func() error {
@@ -292,6 +292,7 @@ type renaming struct {
 
 func (f *fileSystem) permitRename(ctx context.Context, who caller, r *renaming) error {
 	err := cmp.Or(f.permitRemove(ctx, who, r.from, r.node), f.allow(ctx, who, r.to, fuse.W_OK|fuse.X_OK))
+	err = cmp.Or(err, f.checkUncovered(r.from, r.oldName), f.checkUncovered(r.to, r.name))
 	if err == nil && r.replaced != nil {
 		err = cmp.Or(f.permitRemove(ctx, who, r.to, r.replaced), f.gatherTwins(ctx, r.replaced))
 	}

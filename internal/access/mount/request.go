@@ -19,7 +19,7 @@ import (
 const signalPoll = 200 * time.Millisecond
 
 // unknownSignalGrace is how long a call goes on waiting after a signal that may or may not mean "stop".
-const unknownSignalGrace = 5 * time.Second
+const unknownSignalGrace = 8 * time.Second
 
 // Some kinds of request, by their numbers in linux/fuse.h.
 const (
@@ -74,7 +74,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	c := &call{ctx: ctx, cancel: cancel, interrupt: interrupt, pid: h.Pid}
 	f.mu.Lock()
 	n := f.nodes[h.NodeId]
-	isStale := n == nil || f.refusesAsStranded(n, h.Opcode)
+	isStale := n == nil || f.refusesAsStranded(n, h.Opcode) || n.hasMisled(kernel.Thread(h.Pid))
 	if n != nil {
 		f.noteUse(n, kernel.Thread(h.Pid))
 	}
@@ -118,13 +118,13 @@ func (f *fileSystem) interrupted() fuse.Status {
 // the system call. Giving up each time would make git's progress timer, or Go's
 // scheduler, fail a close. So only signals that mean "stop" end the wait.
 // With fatalOnly, not even those do if the program has a handler for them.
-// The signals of a caller that is out of sight are unknown. Any counts after a while, unless fatalOnly.
+// The signals of a caller that is out of sight are unknown. Any counts after a while, since it may be SIGKILL.
 func awaitStop(ctx context.Context, interrupt <-chan struct{}, pid uint32, fatalOnly bool) {
 	tick := time.NewTicker(signalPoll)
 	defer tick.Stop()
 	for {
 		var unsure <-chan struct{}
-		if status := kernel.Thread(pid).Status(); status == nil && !fatalOnly {
+		if status := kernel.Thread(pid).Status(); status == nil {
 			unsure = interrupt
 		} else if isToldToStop(status, fatalOnly) {
 			return

@@ -2,13 +2,17 @@
 
 package mount
 
-import "forkguard.dev/forkguard/client"
+import (
+	"context"
+
+	"forkguard.dev/forkguard/client"
+)
 
 // A stale view may show old data, but never chooses what is changed or locked. Three rules keep that:
 //
 //   - A view answers a lookup only with a directory. A lookup does not say what it is for, so any other is read afresh.
-//   - A directory that a view has given does not follow another machine's rename, and is removed or
-//     renamed only on condition that it still has its name. Otherwise the kernel walks again, with no view.
+//   - A directory that a view has given is opened, entered, changed, removed
+//     or renamed only if it still has that name. Otherwise the kernel walks again, with no view.
 //   - A fresh read that shows something new ends the view, so that no later read is older.
 
 // needsConfirming reports whether a view's answer to a lookup, which is nil for a miss, must be read afresh.
@@ -24,6 +28,24 @@ func (f *fileSystem) viewedDirs(nodes ...*node) (dirs []*node) {
 		}
 	}
 	return dirs
+}
+
+// confirmViewed comes before a program gets a lasting reference to n: a descriptor or a working directory.
+func (f *fileSystem) confirmViewed(ctx context.Context, n *node) error {
+	if len(f.viewedDirs(n)) == 0 {
+		return nil
+	}
+	if found, leased := f.client.Ancestor(f.pathOf(n)); leased && found.ID == f.infoOf(n).ID {
+		return nil
+	}
+	err := f.enter(ctx, 1, func() error {
+		_, err := f.read(ctx, f.planned, n, false)
+		return err
+	})
+	if isMissing(err) {
+		return nil
+	}
+	return err
 }
 
 // expireIfChanged ends the view if a fresh read has found something else than it has shown, so

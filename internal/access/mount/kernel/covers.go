@@ -4,11 +4,13 @@ package kernel
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
 	"path"
 	"strings"
+	"sync"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -32,7 +34,7 @@ func (c *Conn) CoveredPaths() ([]string, error) {
 		return nil, nil // Before Mount the kernel has no names.
 	}
 	<-c.mounted
-	own, err := readTable("/proc/self/mountinfo")
+	own, err := readTable(ownTable)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil // There is no table without /proc.
 	}
@@ -42,6 +44,50 @@ func (c *Conn) CoveredPaths() ([]string, error) {
 	elsewhere, err := c.coveredElsewhere()
 	return append(coveredIn(own, c.device), elsewhere...), err
 }
+
+// WatchCovers calls changed with the paths that are covered in this process's namespace,
+// whenever a mount comes or goes there, until stop returns. Without /proc it never does.
+func (c *Conn) WatchCovers(changed func(paths []string)) (stop func()) {
+	table, errTable := unix.Open(ownTable, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if errTable != nil {
+		return func() {}
+	}
+	stopped, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		return sync.OnceFunc(func() { unix.Close(table) })
+	}
+	look := func() {
+		if mounts, err := readTable(ownTable); err == nil {
+			changed(coveredIn(mounts, c.device))
+		}
+	}
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		events := []unix.PollFd{{Fd: int32(stopped), Events: unix.POLLIN}, {Fd: int32(table), Events: unix.POLLPRI}}
+		for look(); events[0].Revents == 0; look() {
+			unix.Poll(events, -1)
+		}
+	})
+	return sync.OnceFunc(func() {
+		unix.Write(stopped, binary.NativeEndian.AppendUint64(nil, 1))
+		watching.Wait()
+		unix.Close(stopped)
+		unix.Close(table)
+	})
+}
+
+// DeadCovers returns the paths that are still covered in a dead mount on dir.
+func DeadCovers(dir string) []string {
+	dead, _ := isDead(dir)
+	device, err := deviceOf(dir)
+	if !dead || err != nil {
+		return nil
+	}
+	mounts, _ := readTable(ownTable) // There is no table without /proc.
+	return coveredIn(mounts, device)
+}
+
+const ownTable = "/proc/self/mountinfo"
 
 func readTable(name string) (table []tableEntry, err error) {
 	text, err := os.ReadFile(name)

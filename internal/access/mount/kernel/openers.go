@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +38,20 @@ func FindProcess(id uint32) Process {
 	return p
 }
 
+// Uptime returns the present time in the unit of [Process.Started].
+func Uptime() uint64 {
+	const tick = 10 * time.Millisecond // USER_HZ
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // Every Linux has that clock.
+	return uint64(now.Nano() / int64(tick))
+}
+
+// Process returns the number of the thread's process, or 0 if that cannot be seen.
+func (t Thread) Process() uint32 {
+	process, _ := strconv.ParseUint(t.Status()["Tgid"], 10, 32)
+	return uint32(process)
+}
+
 // IsRunning reports whether p is known not to have ended.
 func (p Process) IsRunning() bool { return p.Started != 0 && FindProcess(p.ID) == p }
 
@@ -62,9 +77,30 @@ func (c *Conn) FileID(inode uint64) FileID {
 	return FileID{c.device, inode}
 }
 
-// A Search looks for descriptors of a file whose mount has ended.
+// An Opening is what is known of one open of a file. /proc does not say which open a descriptor comes from.
+type Opening struct {
+	Mode uint32 // O_RDONLY, O_WRONLY or O_RDWR
+	At   uint64 // see Uptime
+	By   uint32 // a process, or 0 if that is not known
+}
+
+// mayHaveReached reports whether a process has made the open, or is young enough to have inherited it.
+func (o Opening) mayHaveReached(process uint32) bool {
+	return o.By == 0 || process == o.By || FindProcess(process).Started >= o.At
+}
+
+// fits reports whether a descriptor's fdinfo has the open's rights.
+func (o Opening) fits(info []byte) bool {
+	var flags uint32
+	_, line, _ := bytes.Cut(info, []byte("\nflags:"))
+	_, err := fmt.Sscanf(string(line), "%o", &flags)
+	return err == nil && flags&(unix.O_PATH|unix.O_ACCMODE) == o.Mode
+}
+
+// A Search looks for descriptors that may come from one open of a file whose mount has ended.
 type Search struct {
 	File FileID
+	Opening
 	// MayBeServed says that the mount's process is still there. Otherwise a file system that
 	// answers is a later one, to which the kernel has given the same number.
 	MayBeServed bool
@@ -81,7 +117,7 @@ func (s Search) FindOpener() uint32 {
 				continue
 			}
 			searched[id] = true
-			if open, _ := s.IsOpenIn(id); open {
+			if open, _ := s.IsOpenIn(id); open && s.mayHaveReached(id) {
 				return id
 			}
 		}
@@ -96,7 +132,7 @@ func (s Search) IsOpenIn(process uint32) (open, known bool) {
 		// This spares other file systems a stat, which one that hangs would not answer. Linux has the line from 5.14 on.
 		info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%s", process, fd.Name()))
 		isOther := bytes.Contains(info, []byte("\nino:")) && !bytes.Contains(info, fmt.Appendf(nil, "\nino:\t%d\n", s.File.Inode))
-		if !isOther && s.isAt(fmt.Sprintf("/proc/%d/fd/%s", process, fd.Name())) {
+		if !isOther && s.fits(info) && s.isAt(fmt.Sprintf("/proc/%d/fd/%s", process, fd.Name())) {
 			return true, true
 		}
 	}
