@@ -245,6 +245,9 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	if at.isStandIn && h.xattrs != nil {
 		err = device.ErrOutsideToken
 	}
+	if at.isStandIn { // the job sees no extended attributes there, so it clears none
+		sealed.Fields &^= format.FieldXattrs
+	}
 	if err != nil {
 		return sealed, err
 	}

@@ -36,6 +36,9 @@ type keyring struct {
 
 var errNotReader = because(ErrPermission, "permission denied: not a reader of this directory")
 
+// lacksZone reports whether err says that a path leads into a zone whose keys are not for this device or job.
+func lacksZone(err error) bool { return err == errNotReader || err == errKeysNowShared }
+
 // mayRead reports whether a device is owed the keys of a zone.
 func mayRead(p *state.Policy, zone *format.Rule, d *format.Device) bool {
 	return !d.Revoked && (p.Administers(d.ID) || p.Contains(zone.Readers, d.User))
@@ -287,7 +290,7 @@ func (c *Client) withPolicy(ctx context.Context, try func(*state.Policy) error) 
 		return err
 	}
 	err = try(policy)
-	isShutOut := err == errNotReader || err == errKeysNowShared || errors.Is(err, device.ErrOutsideToken)
+	isShutOut := lacksZone(err) || errors.Is(err, device.ErrOutsideToken)
 	if !isShutOut && !errors.Is(err, errNotGranted) && !errors.Is(err, ErrKeptBack) {
 		return err
 	}

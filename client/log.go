@@ -128,7 +128,7 @@ func (l *Log) eachEra(ctx context.Context, era answer, visit func(Version) bool)
 			return nil
 		}
 		at, err := l.client.keys.locate(ctx, before, l.path)
-		if err != nil && err != errNotReader {
+		if err != nil && !lacksZone(err) {
 			return err
 		}
 		isReadable = err == nil
