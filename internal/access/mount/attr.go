@@ -163,9 +163,12 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		}
 		if f.isOpen(n) {
 			followed := f.followAppends(ctx, n)
-			f.lowerSizeForReaders(ctx, n) // A log is followed when it is truncated too.
 			// The kernel names a handle if it asks for a read or a seek, and not for fstat.
-			if h := f.handle(in.Fh()); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && h.reads && !h.direct {
+			h, hasHandle := f.handle(in.Fh()), in.Flags()&fuse.FUSE_GETATTR_FH != 0
+			if !hasHandle || h.reads && !h.direct { // A writer's seek has locked the inode.
+				f.lowerSizeForReaders(ctx, n) // A log is followed when it is truncated too.
+			}
+			if hasHandle && h.reads && !h.direct {
 				if err := f.settleEnd(ctx, n, followed); err != nil {
 					return err
 				}
@@ -374,6 +377,16 @@ func (n *node) setLater(attr client.Attr) {
 	u.ModTime, u.AccessTime = cmp.Or(attr.ModTime, u.ModTime), cmp.Or(attr.AccessTime, u.AccessTime)
 }
 
+// redate comes when n's draft is to follow a version that may have been saved after its last write.
+// The file's times must not go back. The caller holds n's lock and mu.
+func (n *node) redate() {
+	var attr client.Attr
+	if n.unsaved.ModTime != nil && !n.draft.isDated {
+		attr.ModTime = new(time.Now())
+	}
+	n.setLater(attr)
+}
+
 // setAttr changes attributes: with the draft if there is one, or else at once.
 // The caller holds n's lock.
 func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) error {
@@ -384,6 +397,7 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 	}
 	if n.draft != nil {
 		f.noteAuthor(ctx, n)
+		n.draft.isDated = n.draft.isDated || attr.ModTime != nil
 		n.draft.byPath = n.draft.byPath || authorOf(ctx).handle == 0
 	}
 	f.mu.Unlock()

@@ -60,8 +60,9 @@ func (d *draft) isRewrite() bool { return d.truncated && d.cut.size == 0 }
 
 // A cut is a truncation that has yet to be saved.
 type cut struct {
-	size int64
-	of   client.Info // the file's newest version when it was called
+	size   int64
+	of     client.Info // the file's newest version when it was called
+	byOpen bool
 	// stands is set if it is saved before its call returns, so that no other save comes after that call.
 	stands bool
 	// fencedSince is set once the history has shown a later write that is, or may be, under a fence.
@@ -236,7 +237,10 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 			return err
 		}
 		if d.mayReplace(&newest) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
 			d.replaces = &newest
+			n.redate()
 			return nil
 		}
 	}
@@ -298,6 +302,13 @@ func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*d
 func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *client.File) (*draft, error) {
 	d := n.draft
 	info := newer.Info()
+	uncut := *d
+	uncut.truncated = false
+	uncut.atLeast = d.size
+	onlyLengthens := d.cut.size >= d.cut.of.Size && d.cut.of.Size > 0
+	if onlyLengthens && !d.cut.fencedSince && !d.overwritesAppends(&info) {
+		return uncut.layOver(ctx, newer, 0)
+	}
 	if !d.cut.fencedSince {
 		appended, err := f.wasOnlyAppendedTo(ctx, &d.cut.of, newer)
 		if err != nil {
@@ -306,13 +317,6 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 		if appended {
 			return d.keepAppends(ctx, newer)
 		}
-	}
-	uncut := *d
-	uncut.truncated = false
-	uncut.atLeast = d.size
-	onlyLengthens := d.cut.size >= d.cut.of.Size && d.cut.of.Size > 0
-	if onlyLengthens && !d.cut.fencedSince && !d.overwritesAppends(&info) {
-		return uncut.layOver(ctx, newer, 0)
 	}
 	// Only programs that lock ranges expect a truncation's bytes to be mixed with those of others.
 	if !d.isBare() && !f.isLockedInPart(n, 0) {
