@@ -147,6 +147,7 @@ type Pong struct {
 	Full       bool   // its disk is down to the reserve
 	Free       uint64 // bytes on its disk
 	CutOff     bool   // it takes no part in the log
+	StartedOld bool   // its disk had gone back when it started
 }
 
 func (p *Pong) Code(c *codec.Coder) {
@@ -154,6 +155,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	c.Bool(&p.Full)
 	codec.Uint(c, &p.Free)
 	c.Bool(&p.CutOff)
+	c.Bool(&p.StartedOld)
 }
 
 // A Refill asks a node to send the caller all the blocks that the caller owns and lacks.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,30 @@ type refilling struct {
 	answered map[format.NodeID]bool // have fulfilled the request
 	over     bool
 	emptied  bool // the node has lost its disk or has drained, and no refill has been over since
+
+	startedOld  atomic.Bool // see NoteWentBack
+	allWentBack bool        // so did all the nodes that had answered at some time
+}
+
+// NoteWentBack says that this node has started on an old disk. It then excuses no silent node, unless all
+// that answer have gone back too: the history has then gone with them, and the rest are kept stopped.
+func (s *Store) NoteWentBack() { s.refilling.startedOld.Store(true) }
+
+// isOlderThanPeers is called with the mutex of s.refilling held.
+func (s *Store) isOlderThanPeers() bool {
+	r := &s.refilling
+	if !r.startedOld.Load() || r.allWentBack {
+		return false
+	}
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	for id := range r.answered {
+		if h := s.watcher.peers[id]; h == nil || !h.startedOld {
+			return true
+		}
+	}
+	r.allWentBack = true
+	return false
 }
 
 // emptiedPath names a file that exists for as long as refilling.emptied holds.
@@ -170,6 +195,9 @@ func (s *Store) isRefilling() bool {
 			return true
 		}
 		awaited = awaited.with(&n)
+	}
+	if awaited.nodes > 0 && s.isOlderThanPeers() {
+		return true
 	}
 	return awaited.nodes > 1 && !v.isInOneZone(awaited)
 }

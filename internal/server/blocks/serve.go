@@ -140,7 +140,10 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 			return nil, errDiskHangs
 		}
 		mine := s.space()
-		return &blockrpc.Pong{Generation: s.generation.Load(), Full: mine.full, Free: mine.free, CutOff: s.CutOff != nil && s.CutOff()}, nil
+		return &blockrpc.Pong{
+			Generation: s.generation.Load(), Full: mine.full, Free: mine.free,
+			CutOff: s.CutOff != nil && s.CutOff(), StartedOld: s.refilling.startedOld.Load(),
+		}, nil
 	case blockrpc.KindRefill:
 		var refill blockrpc.Refill
 		if err := codec.Decode(request, &refill); err != nil {

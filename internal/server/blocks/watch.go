@@ -43,7 +43,7 @@ type health struct {
 	seen                  time.Time
 	generation            uint64
 	pinging, silent, dead bool
-	cutOff                bool // see blockrpc.Pong
+	cutOff, startedOld    bool // see blockrpc.Pong
 	nameless              bool // the log has said that DNS gives no address for it
 	space
 }
@@ -85,7 +85,7 @@ func (s *Store) ping(n *format.Node, h *health) {
 		if h.silent {
 			s.endRest()
 		}
-		*h = health{seen: time.Now(), generation: pong.Generation, cutOff: pong.CutOff, space: space{pong.Free, pong.Full}}
+		*h = health{seen: time.Now(), generation: pong.Generation, cutOff: pong.CutOff, startedOld: pong.StartedOld, space: space{pong.Free, pong.Full}}
 	} else if h.silent = true; !h.dead && time.Since(h.seen) > s.timing.dead {
 		h.dead = true
 		s.Logger.Warn("a node stays silent: copying its blocks elsewhere", "node", n.ID, "error", err)

@@ -149,6 +149,9 @@ func Start(c Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if n.openGenerations().wentBack {
+		n.blocks.NoteWentBack()
+	}
 	n.salvageOldLogs()
 	n.mesh = &mesh.Mesh{Self: n.self, Endpoint: n.endpoint, Receive: n.receivePeerMsg, InitialMessages: n.initialPeerMsgs, PeerLost: n.lost}
 	r, err := n.openReplica()
