@@ -37,6 +37,7 @@ func (c *Client) Find(ctx context.Context, seen Sighting) (string, Info, error) 
 	if err != nil {
 		return "", Info{}, fail("find", seen.Path, err)
 	}
+	from.tags = c.tagsAsSeen(ctx, seen, from.tags)
 	question := wire.Find{ID: format.Stamp(seen.ID), Path: from.tags, At: seen.Epoch, Linked: seen.Linked}
 	const maxTries = 16 // The entry can move again between an answer and its proof.
 	for range maxTries {
@@ -61,6 +62,26 @@ func (c *Client) Find(ctx context.Context, seen Sighting) (string, Info, error) 
 	return "", Info{}, fail("find", seen.Path, ErrUntraced)
 }
 
+// tagsAsSeen returns the tags that a sighting's path had then. They differ from the present
+// ones if a directory on it has since been emptied, and given readers of its own.
+func (c *Client) tagsAsSeen(ctx context.Context, seen Sighting, now format.Path) format.Path {
+	policy := c.device.KnownPolicy()
+	if zoneAt(policy, now) == seen.Zone || int(seen.Zone) >= len(policy.Rules) {
+		return now
+	}
+	rule := &policy.Rules[seen.Zone]
+	names, _ := split(seen.Path) // It has been located.
+	zone, err := c.keys.zone(ctx, policy, rule)
+	if err != nil || !now.Within(rule.Path) {
+		return now // The search then finds nothing.
+	}
+	then := slices.Clone(now)
+	for i := len(rule.Path); i < len(then); i++ {
+		then[i] = zone.Tag(names[i])
+	}
+	return then
+}
+
 // isSighted reports whether the entry at to is the one that was seen at from. Colluding users can give any ID to an
 // entry of their own, so one counts only within a zone and a protected directory, out of which nothing moves.
 // A directory's own entry is outside of its rule, so its ID says nothing of what encloses its files.
@@ -73,7 +94,8 @@ func isSighted(p *state.Policy, seen Sighting, from, to format.Path, info *Info)
 // confirmRemoval returns ErrNotExist if a claim of a removal is true.
 func (c *Client) confirmRemoval(ctx context.Context, seen Sighting, from format.Path, claim *wire.Found) error {
 	policy := c.device.KnownPolicy()
-	if chainAt(policy, claim.Path) != chainAt(policy, from) || zoneAt(policy, claim.Path) != seen.Zone {
+	sameZone := zoneAt(policy, claim.Path) == seen.Zone || len(claim.Path) == len(from) && claim.Path.Within(from)
+	if chainAt(policy, claim.Path) != chainAt(policy, from) || !sameZone {
 		return ErrUntraced
 	}
 	removed, err := c.device.ConfirmRemoval(ctx, format.Stamp(seen.ID), claim.Path, claim.RemovedBy)

@@ -18,7 +18,8 @@ import (
 
 // A lock ends with its mount, but its holder is not told, and may go on through the next mount or a command. So each lock
 // has a file in the home before it is granted. Whoever holds the home later takes such a lock as lost, and saves nothing
-// while a program has its file open on the mount that has ended. Nothing is synced, as no holder outlives a power cut.
+// while a program has its file open on the mount that has ended. If the holder is out of sight, any use of that mount counts.
+// Nothing is synced, as no holder outlives a power cut.
 // See journal/a-holder-outlived-its-mount.md.
 
 const holdersDir = "holders"
@@ -27,6 +28,7 @@ const holdersDir = "holders"
 type holding struct {
 	Folder         uint64 // the inode number of holdersDir, which a copy of the home does not share
 	Mount          kernel.Process
+	Sight          kernel.Sight // of Mount
 	Taker          kernel.Process
 	File           kernel.FileID
 	Path           string
@@ -53,7 +55,7 @@ func (f *fileSystem) storeHolding(l *fileLock, through handle) error {
 	l.storing.Lock()
 	defer l.storing.Unlock()
 	f.mu.Lock()
-	h := holding{Mount: kernel.Self(), File: f.conn.FileID(l.node.inode()), Path: l.node.path()}
+	h := holding{Mount: kernel.Self(), Sight: kernel.OwnSight(), File: f.conn.FileID(l.node.inode()), Path: l.node.path()}
 	taker, local := l.pid, l.local
 	f.mu.Unlock()
 	if l.stored || local || f.TempDir == "" {
@@ -118,11 +120,26 @@ func loadEarlierLocks(home string) *earlierLocks {
 // isHeld reports whether a program may still take h for its own.
 func (h *holding) isHeld() bool {
 	search := kernel.Search{File: h.File, Opening: h.Opening, MayBeServed: h.Mount.IsRunning()}
+	if _, err := os.Stat(h.stored); os.IsNotExist(err) || h.Sight.Boot != kernel.OwnSight().Boot {
+		return false
+	}
+	if isHidden := h.Taker.ID == 0; isHidden || h.Sight != kernel.OwnSight() {
+		h.holder = 0
+		inUse, known := search.IsMountInUse()
+		return inUse || !known && isHidden
+	}
 	if open, known := search.IsOpenIn(h.holder); open || !known && h.holder == h.Taker.ID && h.Taker.IsRunning() {
 		return true
 	}
 	h.holder = search.FindOpener()
 	return h.holder != 0
+}
+
+func (h *holding) describe() string {
+	if h.holder == 0 {
+		return fmt.Sprintf("the lock on %q from an earlier mount (its holder is out of sight: if that has ended, remove %s)", h.Path, h.stored)
+	}
+	return fmt.Sprintf("the lock of process %d on %q from an earlier mount", h.holder, h.Path)
 }
 
 // describe names for a person those that are still held.
@@ -134,7 +151,7 @@ func (e *earlierLocks) describe() (held []string) {
 			_ = os.Remove(h.stored) // At worst the next process looks again.
 			return true
 		}
-		held = appendNew(held, fmt.Sprintf("the lock of process %d on %q from an earlier mount", h.holder, h.Path))
+		held = appendNew(held, h.describe())
 		return false
 	})
 	return held

@@ -116,7 +116,7 @@ func (e *EpochBuilder) removeRecord(tag format.Tag) { e.Registry = e.walk.Set(e.
 // A hold is what one lease or lock covers.
 type hold struct {
 	kind     format.HoldKind
-	path     format.Path  // of a lease
+	path     format.Path  // of a lease; for a lock, see lockPath
 	file     format.Stamp // of a lock
 	writable bool         // its user could write there when it was taken
 }
@@ -195,6 +195,9 @@ func (e *EpochBuilder) renew(s *format.Structure, declined bool) format.Result {
 	if i := e.missingHold(s, r.Keep); i >= 0 {
 		return format.Result{Status: format.Lost, Change: uint16(i)}
 	}
+	if i := e.forbiddenLock(s, budget); i >= 0 {
+		return format.Result{Status: format.Lost, Change: uint16(i)}
+	}
 	status := format.OK
 	if r.Acquire != nil {
 		status = e.acquire(s, budget)
@@ -253,7 +256,7 @@ func (s *State) admitAcquire(w *merkle.Walk, by *format.Structure) (hold, format
 		}
 	}
 	exclusive := t.Kind == format.ExclusiveLease || slices.ContainsFunc(t.Ranges, func(r format.Range) bool { return r.Exclusive })
-	if exclusive && !h.writable {
+	if exclusive && !h.writable || kept && !s.Policy.mayLock(by.Principal(), &h, exclusive) {
 		return h, format.Denied
 	}
 	return h, format.OK
@@ -289,6 +292,7 @@ func (s *State) newHold(w *merkle.Walk, by *format.Structure, t *format.Acquire)
 	case t.Kind.IsLock() && entry.ID != t.File:
 		return h, format.Conflict
 	case t.Kind.IsLock():
+		h.path = s.Policy.lockPath(inside)
 		return h, format.OK
 	case entry.Kind != format.Dir:
 		return h, format.NotDir

@@ -50,6 +50,53 @@ func (e *EpochBuilder) setLock(h *hold, l format.Lock) {
 	}
 }
 
+// maxLockDepth bounds the paths in the records of locks, since one renewal may read all of a device's.
+const maxLockDepth = 32
+
+// lockPath returns the path for the record of a lock that a directory's rules allow, or nil if that has none.
+// It ends with a blank name, so that the root's is not empty.
+func (p *Policy) lockPath(dir format.Path) format.Path {
+	if p.Settings.Apply < format.ApplyBars || len(dir) >= maxLockDepth {
+		return nil
+	}
+	return slices.Concat(dir, format.Path{{}})
+}
+
+// mayLock reports whether the rules still let a device have a lock that it has taken.
+func (p *Policy) mayLock(device format.DeviceID, h *hold, exclusive bool) bool {
+	if !h.kind.IsLock() || len(h.path) == 0 {
+		return true
+	}
+	dir, _ := split(h.path)
+	return p.mayReadInside(device, dir) && (!exclusive || p.MayWrite(device, p.Rule(dir)))
+}
+
+// forbiddenLock returns the index of a lock that a renewal keeps though an amendment since the last has
+// taken away the right to it, or -1. Its holder relies on it until its term ends, so it is left to run out.
+func (e *EpochBuilder) forbiddenLock(s *format.Structure, b budget) int {
+	p := e.Policy
+	if p.Settings.Apply < format.ApplyBars {
+		return -1
+	}
+	renewed := e.holders(e.walk, s.Device).of(s.Incarnation).renewed
+	if p.LastAmendedIn()+1 < renewed {
+		return -1
+	}
+	return slices.IndexFunc(s.Renewal.Keep, func(serial uint32) bool {
+		var h hold
+		id := holdID(s, serial)
+		e.record(e.walk, holdTag(id), &h)
+		if p.mayLock(s.Principal(), &h, h.writable) {
+			return false
+		}
+		// If it costs too much to find out, it counts as exclusive.
+		exclusive := b.halfSpent() || slices.ContainsFunc(e.locks(e.walk, h.kind, h.file), func(l format.Lock) bool {
+			return l.HoldID == id && slices.ContainsFunc(l.Ranges, func(r format.Range) bool { return r.Exclusive })
+		})
+		return !p.mayLock(s.Principal(), &h, exclusive)
+	})
+}
+
 // conflictingLocks finds those in the way of a take. If the file's record would
 // grow too large, they all are.
 func (x *search) conflictingLocks(t *format.Acquire) {

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# A83, A139 ("an exclusive lock needs the right to write"). Bob holds a lock in a private directory, and is taken out of its readers and writers.
-# His mount goes on renewing the lock, so nobody who belongs there can have it for as long as his program runs.
-# Cause: a renewal (internal/core/state) keeps a hold with no look at the rules. CONTROL=1: Bob is revoked instead.
-# Open bug: expected to fail.
+# Bob holds a lock in a private directory, and is taken out of its readers and writers.
+# Those who belong there must then get that lock, though his program runs on. CONTROL=1: Bob is revoked instead.
 . "$(dirname "$0")/two.bash"
 as alice mkdir /private && as alice rule set /private --readers alice,bob || exit 2
 mount_as alice; mount_as bob

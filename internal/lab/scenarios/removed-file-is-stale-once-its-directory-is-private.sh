@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Another machine removes a file that is open here, and then gives the empty directory readers of its own.
 # Writes must go nowhere, and not fail. CONTROL=1 sets no rule.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 echo x | as alice put - /d/f || exit 2
 mount_as bob

@@ -151,3 +151,27 @@ func (s Search) isAt(path string) bool {
 	dead, _ := isDead(path) // It fails if the descriptor has just been closed.
 	return dead
 }
+
+// A Sight says which processes this one can see.
+type Sight struct{ Boot, Namespace string }
+
+// OwnSight returns that of this process.
+var OwnSight = sync.OnceValue(func() Sight {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	return Sight{string(boot), namespace}
+})
+
+// IsMountInUse reports whether anything, in any namespace, still refers to the file's mount.
+// That is not known where Linux lacks ustat, which alone finds a file system that has no path.
+func (s Search) IsMountInUse() (inUse, known bool) {
+	switch unix.Ustat(int(s.File.Device), new(unix.Ustat_t)) {
+	case nil:
+		return s.MayBeServed, true
+	case unix.ENOTCONN, unix.ECONNABORTED:
+		return true, true
+	case unix.EINVAL:
+		return false, true
+	}
+	return false, false
+}

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# A program outside the mount's PID namespace gets SIGCHLD while its mkdir waits out an outage of 12 s. The call must not fail.
+# Open bug: expected to fail.
+. "$(dirname "$0")/apart.bash"
+py $(cat $C/nodes/*/pid) <<'PY'
+def tell(what):
+    for pid in sys.argv[1:]: os.kill(int(pid), what)
+signal.signal(signal.SIGCHLD, lambda *_: None); signal.siginterrupt(signal.SIGCHLD, False)
+tell(signal.SIGSTOP); resume = threading.Timer(12, tell, [signal.SIGCONT]); resume.start()
+threading.Timer(.5, signal.pthread_kill, [threading.get_ident(), signal.SIGCHLD]).start()
+try: os.mkdir(A + "/new")
+except InterruptedError: resume.join(); bug("SIGCHLD has ended the wait")
+PY

@@ -1,0 +1,14 @@
+# Racing renames failed calls on a lone write-back mount
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent test of the mount. Opens and closes got `EIO` within seconds.
+
+**Causes,** each found by tracing after the one before was fixed:
+
+1. A deferred creation has no ID, so its nodes did not know each other. They are now also indexed by their chosen inode number.
+2. The overlay went on showing the entry with no ID after its creation was saved. It now learns the ID.
+3. A lookup that a rename overtook gave a node with a draft its old name back.
+4. The second try of an open whose file had been replaced got a node of its own, and two nodes' rewrites then overtook each other.
+
+**Test.** `writeback-rename-race-fails-calls-with-eio`.
