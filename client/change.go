@@ -49,6 +49,8 @@ type Change struct {
 	fences  []Fence
 	// overspecified says that it was given two conditions, of which an update can carry only one.
 	overspecified bool
+	// keepsHistory says that its contents are not scratch, whatever the rule.
+	keepsHistory bool
 	// zoneDepth is that of the zone that it was last sealed for.
 	zoneDepth uint16
 	// minZoneDepth refuses it if its zone, at the time when it is sealed, is further out.
@@ -273,7 +275,7 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	if ref := &h.content.ref; ref.Levels > 0 {
 		sealed.Content = format.Content{Size: ref.Size, Levels: ref.Levels, Root: ref.Root}
 		sealed.Content.Secret = at.zone.WrapKey(ref.Key, &sealed.Content)
-		sealed.Content.Scratch = len(at.tags) > 0 && p.Rule(at.tags[:len(at.tags)-1]).Scratch
+		sealed.Content.Scratch = !h.keepsHistory && len(at.tags) > 0 && p.Rule(at.tags[:len(at.tags)-1]).Scratch
 	} else if sealed.Action == format.WriteSymlink {
 		sealed.Content = format.Content{Size: uint64(len(h.target)), Secret: at.zone.Encrypt(secret.Target, []byte(h.target))}
 	}

@@ -193,9 +193,9 @@ func (m *pastModel) restore() {
 		switch {
 		case before.isScratch && !isKept:
 			m.t.Fatalf("the scratch file %s is gone", name)
-		case !isKept && (!isRestored || isRefused && !isReplaceable):
+		case !isKept && (!isRestored || isRefused && !isReplaceable && !old.isBack(before.id, after)):
 			m.t.Fatalf("%s is gone, and was not replaced", name)
-		case err == nil && !isReplaceable && !before.isScratch && isKept && !old.hasScratch(before.id):
+		case err == nil && !isReplaceable && !before.isScratch && isKept && !old.isBlocked(before.id, m.now):
 			m.t.Fatalf("%s is still there", name)
 		}
 	}
@@ -214,8 +214,17 @@ func (m *pastModel) restore() {
 	}
 }
 
-func (tree pastTree) hasScratch(id uint64) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(tree)), func(f pastFile) bool { return f.id == id && f.isScratch })
+func (tree pastTree) anyName(id uint64, is func(name string) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(tree)), func(name string) bool { return tree[name].id == id && is(name) })
+}
+
+// isBlocked reports whether a scratch file has taken one of a file's names.
+func (tree pastTree) isBlocked(id uint64, now pastTree) bool {
+	return tree.anyName(id, func(name string) bool { return now[name].isScratch })
+}
+
+func (tree pastTree) isBack(id uint64, now pastTree) bool {
+	return tree.anyName(id, func(name string) bool { return now[name].text == tree[name].text })
 }
 
 // textsOf returns all that the files have held which some trees have at a name.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func (u user) readsIn(view *client.View, path, want string) {
@@ -66,8 +67,22 @@ func TestADiffGoesOnPastWhatAProtectionHides(t *testing.T) {
 	if want := []string{"/a?", "/b?", "/c"}; !slices.Equal(got, want) {
 		t.Fatalf("got %q, want %q", got, want)
 	}
-	if _, entries, err := old.ReadDir(alice.ctx, "/"); err != nil || len(entries) != 2 || entries[0].Name != "a" || entries[1].Name != "c" {
-		t.Fatalf("beside the hidden symlink, the listing has %v: %v", entries, err)
+}
+
+func TestAListingGoesOnPastAHiddenSymlink(t *testing.T) {
+	openbug.Expect(t)
+	_, alice, _ := start(t, 1)
+	alice.apply(client.Symlink("/keys", "elsewhere", none), alice.file("/code", "code"))
+	old := alice.keepSnapshot("old")
+	alice.apply(client.Remove("/keys"), client.Mkdir("/keys", none))
+	alice.protectFor("/keys", "alice")
+	var names []string
+	var last error
+	for info, err := range old.List(alice.ctx, "/") {
+		names, last = append(names, info.Name), err
+	}
+	if alice.is(last, client.ErrUnprotected); !slices.Contains(names, "code") {
+		openbug.Shown(t, "the symlink's neighbours are not listed")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -128,7 +129,7 @@ func (c *Client) purge(ctx context.Context, plan *Purge, check func(context.Cont
 
 func (c *Client) purgeUnderBar(ctx context.Context, plan *Purge, check func(context.Context, *Purge) error) error {
 	var roots []format.Hash
-	var bar uint64 // the number of its amendment
+	var bar atomic.Uint64 // the number of its amendment, which may be made again after the wait has ended
 	err := c.editAsAdmin(ctx, "purge", plan.path, func(d *draft) error {
 		if d.Charter == nil {
 			return errNoRootKeys
@@ -138,31 +139,53 @@ func (c *Client) purgeUnderBar(ctx context.Context, plan *Purge, check func(cont
 				d.barring = append(d.barring, v.root)
 			}
 		}
-		roots, bar = d.barring, d.Number+1
+		roots = d.barring
+		bar.Store(d.Number + 1)
 		return nil
 	})
-	if err != nil || len(roots) == 0 {
+	if mayStand := err == nil && len(roots) > 0 || errors.Is(err, ErrMayApply); !mayStand {
 		return err
 	}
 	endBar := func(ctx context.Context, purged []format.Hash) error {
 		return c.editAsAdmin(ctx, "purge", plan.path, func(d *draft) error {
-			if d.Number != bar {
+			if d.Number != bar.Load() {
 				return errBarLifted
 			}
 			d.newlyPurged, d.evenIfSame = purged, true
 			return nil
 		})
 	}
-	if err = check(ctx, plan); err == nil {
-		return endBar(ctx, roots)
+	if err == nil {
+		err = check(ctx, plan)
+	}
+	if err == nil {
+		err = endBar(ctx, roots)
+	}
+	if err == nil || errors.Is(err, errBarLifted) {
+		return err
 	}
 	const liftTimeout = 5 * time.Second
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), liftTimeout)
 	defer cancel()
-	if failure := endBar(ctx, nil); failure != nil && !errors.Is(failure, errBarLifted) {
+	_, failure := c.freshPolicy(SettleFirst(ctx))
+	if failure == nil {
+		failure = endBar(ctx, nil)
+	}
+	if failure != nil && !errors.Is(failure, errBarLifted) {
 		c.log.Warn("no save can name these versions until the policy next changes", "path", plan.path, "error", failure)
 	}
 	return err
+}
+
+// whyForbidden returns the error of a save that names a block, if that is purged or barred.
+func (c *Client) whyForbidden(block format.Hash) error {
+	switch {
+	case c.isPurged(block):
+		return ErrPurged
+	case c.isForbidden(block):
+		return errBarred
+	}
+	return nil
 }
 
 // isForbidden is isPurged that also counts the blocks which are barred.

@@ -86,7 +86,7 @@ func (r *restore) pass(ctx context.Context) error {
 }
 
 func isOvertaken(err error) bool {
-	return errors.Is(err, ErrConflict) || errors.Is(err, ErrExist) || errors.Is(err, ErrNotExist) || errors.Is(err, ErrNotEmpty)
+	return slices.ContainsFunc([]error{ErrConflict, ErrExist, ErrNotExist, ErrNotEmpty, ErrPurged}, func(kind error) bool { return errors.Is(err, kind) })
 }
 
 // afterQuota has the next pass make room first, if the rest will then fit.
@@ -141,9 +141,9 @@ func (c *Client) RestoreVersion(ctx context.Context, name string, version Info) 
 // A restoreStep makes one entry what it was. A directory that it adds or removes stands for all inside.
 type restoreStep struct {
 	path          string
-	from          string // where before is, which differs from path only if one of the names is false
+	from          string // where before is, which differs from path only in its last name
 	before, after *Info  // now and in the view; nil where there is nothing
-	isUnrelated   bool   // they share only their name, or only their tag
+	isUnrelated   bool   // before is to be removed, whatever it is
 }
 
 func (s *restoreStep) keepsEntry() bool {
@@ -179,7 +179,11 @@ func (s *restoreStep) changes(ctx context.Context, c *Client, create Change) ([]
 	case s.before != nil:
 		changes = append(changes, RemoveAll(s.from))
 	}
+	if amongScratch && s.from != s.path {
+		changes = append(changes, Check(s.path).IfAbsent())
+	}
 	if s.after != nil {
+		create.keepsHistory = true // or no later restore could replace it
 		changes = append(changes, create)
 	}
 	switch {

@@ -135,3 +135,24 @@ func TestRestoreJoinsAndPartsNamesThatLookUnchanged(t *testing.T) {
 		t.Error("a second restore changed something")
 	}
 }
+
+func TestRestoreLinksTheNamesUnderEachRule(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/ruled", none), alice.file("/a", "text"), client.Link("/a", "/b"), client.Link("/a", "/ruled/c"))
+	old := alice.keepSnapshot("old")
+	alice.ok(alice.rule("/ruled", nil, who("alice"), false))
+	alice.apply(client.Remove("/b"))
+	alice.ok(old.Restore(alice.ctx, "/", nil))
+	alice.oneFile("text", "/a", "/b", "/ruled/c")
+}
+
+func TestRestoreGoesOnPastABarredVersion(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(alice.file("/leak", "secret"), alice.file("/other", "other"))
+	old := alice.keepSnapshot("old")
+	alice.apply(client.Remove("/leak"), client.Remove("/other"))
+	alice.ok(alice.PurgeAround(alice.ctx, alice.planPurge("/leak", []int64{6}), func() {
+		alice.is(old.Restore(alice.ctx, "/", nil), client.ErrPurged)
+	}))
+	alice.lists("/", "other")
+}

@@ -32,18 +32,16 @@ func (p *restorePlan) addLinks(ctx context.Context) error {
 	for _, s := range names {
 		if inside[s.before.ID]++; s.before.ID == s.after.ID {
 			standsFor[s.before.ID] = s.after.ID
-			p.kept[s.after.ID] = keptName{s.path, s.before.ID, s.before.origin.dir}
+			p.kept[p.fileIn(s.before.origin.dir, s.after.ID)] = keptName{s.path, s.before.ID, s.before.origin.dir}
 		}
 	}
 	for _, s := range names {
-		kept, hasFile := p.kept[s.after.ID]
+		_, hasFile := p.kept[p.fileIn(s.before.origin.dir, s.after.ID)]
 		switch file := standsFor[s.before.ID]; {
-		case file == s.after.ID:
-		case file == 0 && hasFile && !p.haveOneRule(kept.dir, s.before.origin.dir): // it can only be a copy
+		case file == s.after.ID && hasFile:
+		case file == s.after.ID, file == 0 && !hasFile && (!s.after.IsLinked() || inside[s.before.ID] == s.before.Links):
 			standsFor[s.before.ID] = s.after.ID
-		case file == 0 && !hasFile && (!s.after.IsLinked() || inside[s.before.ID] == s.before.Links):
-			standsFor[s.before.ID] = s.after.ID
-			p.kept[s.after.ID] = keptName{s.path, s.before.ID, s.before.origin.dir}
+			p.kept[p.fileIn(s.before.origin.dir, s.after.ID)] = keptName{s.path, s.before.ID, s.before.origin.dir}
 		default:
 			if _, err := p.add(ctx, s); err != nil {
 				return err
@@ -53,9 +51,14 @@ func (p *restorePlan) addLinks(ctx context.Context) error {
 	return nil
 }
 
-func (p *restorePlan) haveOneRule(a, b format.Path) bool {
-	policy := p.view.client.device.KnownPolicy()
-	return policy.Rule(a).ID == policy.Rule(b).ID
+// A linkedFile is the names of one of the view's files that are now under one rule. No link can be made across rules.
+type linkedFile struct {
+	id   uint64
+	rule format.RuleID
+}
+
+func (p *restorePlan) fileIn(dir format.Path, id uint64) linkedFile {
+	return linkedFile{id, p.view.client.device.KnownPolicy().Rule(dir).ID}
 }
 
 // linksDiffer reports whether any entry that differs at all has, or may hold, a further name. Only then are the links listed.
@@ -65,7 +68,8 @@ func (p *restorePlan) linksDiffer(ctx context.Context) (bool, error) {
 		p.progress(0)
 		hasLinks := slices.ContainsFunc([]*Info{d.Before, d.After}, func(i *Info) bool { return i != nil && (i.IsLinked() || i.holdsLinks) })
 		isEntered := d.Before != nil && d.After != nil && d.Before.IsDir() && d.After.IsDir()
-		if d.Path == path.Clean(p.name) && !(hasLinks && isEntered) {
+		isTop := d.Path == path.Clean(p.name) && d.Path != "/" // the root has no entry to count its links
+		if isTop && !(hasLinks && isEntered) {
 			return errEnough
 		}
 		if differ = hasLinks && !isEntered; differ {

@@ -22,7 +22,7 @@ type restorePlan struct {
 	parents  []restoreStep // missing directories above the path, without their entries
 	steps    []restoreStep
 	removals []restoreStep
-	kept     map[uint64]keptName // by the ID of a file in the view
+	kept     map[linkedFile]keptName
 
 	omitted      map[string]error
 	omittedFiles map[uint64]bool
@@ -46,7 +46,7 @@ func (r *restore) plan(ctx context.Context) (*restorePlan, error) {
 	if r.policy, err = r.view.policy(ctx); err != nil {
 		return nil, err
 	}
-	p := &restorePlan{restore: r, now: now, kept: map[uint64]keptName{}, omitted: map[string]error{}, omittedFiles: map[uint64]bool{}}
+	p := &restorePlan{restore: r, now: now, kept: map[linkedFile]keptName{}, omitted: map[string]error{}, omittedFiles: map[uint64]bool{}}
 	steps, err := p.differences(ctx)
 	for i := 0; err == nil && i < len(steps); i++ {
 		_, err = p.add(ctx, steps[i])
@@ -57,6 +57,7 @@ func (r *restore) plan(ctx context.Context) (*restorePlan, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.joinRenames()
 	return p, p.addParents(ctx)
 }
 
@@ -88,6 +89,28 @@ func (p *restorePlan) differences(ctx context.Context) (steps []restoreStep, _ e
 	return steps, err
 }
 
+// joinRenames makes one step of a file's removal and its return under another name in that directory, which then needs no room.
+func (p *restorePlan) joinRenames() {
+	type fileInDir struct {
+		id  uint64
+		dir string
+	}
+	additions := map[fileInDir]*restoreStep{}
+	for i, s := range p.steps {
+		if s.before == nil && !s.after.IsDir() {
+			additions[fileInDir{s.after.ID, path.Dir(s.path)}] = &p.steps[i]
+		}
+	}
+	p.removals = slices.DeleteFunc(p.removals, func(s restoreStep) bool {
+		addition := additions[fileInDir{s.before.ID, path.Dir(s.from)}]
+		if addition == nil || addition.before != nil || s.before.IsDir() {
+			return false
+		}
+		addition.from, addition.before, addition.isUnrelated = s.from, s.before, true
+		return true
+	})
+}
+
 func (p *restorePlan) addParents(ctx context.Context) error {
 	for dir := path.Dir(path.Clean(p.name)); dir != "/" && len(p.steps) > 0; dir = path.Dir(dir) {
 		if _, err := p.now.Stat(ctx, dir); !errors.Is(err, ErrNotExist) {
@@ -110,6 +133,10 @@ func (p *restorePlan) add(ctx context.Context, s restoreStep) (isWhole bool, _ e
 		return false, errPresentScratch
 	case isScratch && s.addsTree():
 		p.omit(s.path, errPresentScratch)
+		return false, nil
+	case isScratch && s.after != nil && !s.after.Scratch:
+		p.omittedFiles[s.after.ID] = true
+		p.view.client.log.Warn("not restored, since a scratch file is there now", "path", s.path)
 		return false, nil
 	case isScratch, s.after != nil && p.leavesOut(s.path, s.after):
 		return false, nil
@@ -184,19 +211,22 @@ func (p *restorePlan) addEntries(ctx context.Context, dir string, views ...*View
 
 // leavesOut reports whether an entry of the view cannot be restored, and notes it unless that was to be expected.
 func (p *restorePlan) leavesOut(name string, info *Info) bool {
-	switch {
-	case info.Scratch:
-	case isImpossible(info):
-		p.omit(name, because(ErrInvalid, "no symlink can have its target"))
-	case p.view.client.isPurged(info.ref.Root):
-		p.omit(name, ErrPurged)
-	case p.unusable[info.ref.Root] != nil:
-		p.omit(name, p.unusable[info.ref.Root])
-	default:
-		return false
+	if info.Scratch {
+		return true
 	}
-	p.omittedFiles[info.ID] = true
-	return true
+	why := p.whyLeftOut(info.ref.Root)
+	if isImpossible(info) {
+		why = because(ErrInvalid, "no symlink can have its target")
+	}
+	if why != nil {
+		p.omit(name, why)
+		p.omittedFiles[info.ID] = true
+	}
+	return why != nil
+}
+
+func (p *restorePlan) whyLeftOut(root format.Hash) error {
+	return cmp.Or(p.view.client.whyForbidden(root), p.unusable[root])
 }
 
 // isImpossible reports whether an entry is a symlink whose target this client would refuse to save.
@@ -207,7 +237,7 @@ func isImpossible(info *Info) bool {
 
 func (p *restorePlan) omit(name string, why error) {
 	p.omitted[name] = why
-	p.lacksSome = p.lacksSome || why == errNotReader || why == errNotStored
+	p.lacksSome = p.lacksSome || why == errNotReader || why == errNotStored || why == errBarred
 }
 
 // omitIfUnreadable returns the error of a listing, unless it concerns only that directory.
@@ -227,7 +257,7 @@ func (p *restorePlan) spares(ctx context.Context, s restoreStep) (isSpared bool,
 		return false, nil
 	}
 	isSpared = p.lacksSome || p.omittedFiles[s.before.ID]
-	if isSpared || !s.before.IsDir() || len(p.omitted) == 0 {
+	if isSpared || !s.before.IsDir() || len(p.omittedFiles) == 0 {
 		return isSpared, nil
 	}
 	at, err := p.view.client.locate(ctx, s.from)

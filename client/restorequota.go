@@ -131,18 +131,16 @@ func (f *quotaForecast) addStep(ctx context.Context, s restoreStep) error {
 	}
 	quotas := f.counting(dir, owner)
 	return f.view.eachEntryFrom(ctx, s.path, func(e *format.Entry) {
-		if kept, isKept := f.kept[uint64(e.ID)]; isKept && f.countsAlike(kept.dir, dir) {
+		if e.Content.Scratch || f.whyLeftOut(e.Content.Root) != nil {
+			return
+		}
+		if kept, isKept := f.kept[f.fileIn(dir, uint64(e.ID))]; isKept && slices.Equal(f.present.QuotasOver(kept.dir), f.present.QuotasOver(dir)) {
 			e = &format.Entry{Kind: e.Kind} // only a name is added
 		}
-		for i := 0; i < len(quotas) && !e.Content.Scratch; i++ {
-			quotas[i].come.Add(e)
+		for _, q := range quotas {
+			q.come.Add(e)
 		}
 	})
-}
-
-// countsAlike reports whether a link can be made between two directories, and takes no bytes under another quota.
-func (f *quotaForecast) countsAlike(a, b format.Path) bool {
-	return f.haveOneRule(a, b) && slices.Equal(f.present.QuotasOver(a), f.present.QuotasOver(b))
 }
 
 // eachEntryFrom visits the entry at a path, and all below it.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -24,11 +25,11 @@ type restoreSaver struct {
 	*restorePlan
 	isDryRun    bool
 	queue       []restoreGroup
-	queuedNames map[uint64]string // where each linked file of the view has been made anew
+	queuedNames map[linkedFile]string // where each linked file of the view has been made anew
 }
 
 func (p *restorePlan) carryOut(ctx context.Context, isDryRun bool) error {
-	r := &restoreSaver{restorePlan: p, isDryRun: isDryRun, queuedNames: map[uint64]string{}}
+	r := &restoreSaver{restorePlan: p, isDryRun: isDryRun, queuedNames: map[linkedFile]string{}}
 	for _, s := range p.parents {
 		r.queue = append(r.queue, restoreGroup{s, []Change{Recreate(s.path, *s.after)}})
 	}
@@ -51,7 +52,11 @@ func (r *restoreSaver) enqueue(ctx context.Context, s restoreStep) error {
 		if err := c.checkExposure(ctx, r.policy, s.path, s.path); err != nil {
 			return fail("restore", s.path, err)
 		}
-		create = r.relink(s.path, s.after)
+		dir, err := c.locate(ctx, path.Dir(s.path))
+		if err != nil {
+			return fail("restore", s.path, err)
+		}
+		create = r.relink(s.path, s.after, r.fileIn(dir.tags, s.after.ID))
 	}
 	changes, err := s.changes(ctx, c, create)
 	if err != nil {
@@ -79,17 +84,17 @@ func (r *restoreSaver) enqueue(ctx context.Context, s restoreStep) error {
 }
 
 // relink is Recreate, but links a name to its file if that is there already.
-func (r *restoreSaver) relink(name string, info *Info) Change {
+func (r *restoreSaver) relink(name string, info *Info, file linkedFile) Change {
 	if !info.IsLinked() {
 		return Recreate(name, *info)
 	}
-	if kept, isKept := r.kept[info.ID]; isKept {
+	if kept, isKept := r.kept[file]; isKept {
 		return Link(kept.path, name).IfID(kept.id)
 	}
-	if first := r.queuedNames[info.ID]; first != "" {
+	if first := r.queuedNames[file]; first != "" {
 		return Link(first, name)
 	}
-	r.queuedNames[info.ID] = name
+	r.queuedNames[file] = name
 	return Recreate(name, *info)
 }
 
@@ -177,9 +182,7 @@ func (c *Client) whyUnusable(ctx context.Context, ref content.Ref) (why, _ error
 		return nil, nil
 	}
 	err := c.eachBlock(ctx, ref.Root, ref.Levels, func(block format.Hash) {
-		if c.isPurged(block) {
-			why = ErrPurged
-		}
+		why = cmp.Or(why, c.whyForbidden(block))
 	})
 	isStored := false
 	if why == nil && err == nil {

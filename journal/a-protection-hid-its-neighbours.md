@@ -8,7 +8,10 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** A diff failed as a whole on `ErrUnprotected`. And the verifier has no keys, so it could not tell which old tags were the protected directory's, and hid them all.
 
-**Fix.** A diff reports the hidden directory as unreadable, and goes on. A listing leaves out a hidden symlink with a warning, where it used to fail. When the verifier would hide too much, the device asks the client for the path's old tags: it reads the names, which are checked against
+**Fix.** A diff reports the hidden directory as unreadable, and goes on. When the verifier would hide too much, the device asks the client for the path's old tags: it reads the names, which are checked against
 their tags, and encrypts them with the old keys. That costs two reads, and only in this case. A job, or a device that lacks those keys, still hides all of the outer directory.
+
+**Still open.** An old listing fails as a whole if it has a symlink on the way to a directory that is protected now (`TestAListingGoesOnPastAHiddenSymlink`).
+Leaving that symlink out with a warning was tried, and undone: `get -r --delete` then succeeded, and deleted its local copy (`get-at-drops-a-hidden-symlink-and-succeeds`).
 
 **Tests.** `TestADiffGoesOnPastWhatAProtectionHides`, `TestAProtectionUnderNewKeysHidesOnlyItsOwnPast`, and the scenarios `protecting-a-subdirectory-hides-its-neighbours-past` and `protecting-a-directory-blocks-restore-around-it`.

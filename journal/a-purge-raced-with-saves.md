@@ -9,7 +9,8 @@ Date: 2027-01-09. Status: fixed.
 **Cause.** Apply sees only a file's root, and nodes asked only whether the other blocks were still stored. And the amendment rested on a check, with no condition.
 
 **Fix.** One amendment bars the roots, the check runs, and the very next amendment erases them. Apply refuses a barred root. Nodes void an update with a barred or purged block at any depth.
-A bar lasts only until the next amendment, so the chain of amendments itself proves that it stood throughout. If another comes between, the purge bars again. A killed purge leaves nothing that needs a command of its own.
+A bar lasts only until the next amendment, so the chain of amendments itself proves that it stood throughout. If another comes between, the purge bars again. An interrupted purge lifts its bar, and that of a killed one lasts until any amendment.
+At first such a bar stopped each restore around its file, as an independent test of the fix found (`interrupted-purge-stops-every-restore-around-it`, `TestRestoreGoesOnPastABarredVersion`).
 
 An update whose blocks were checked before the bar must not apply after it. Raising collection's fence would do that, but would fail unrelated large saves. The bar raises the policy's `KeyVersion`
 instead, so devices make such updates again by themselves.

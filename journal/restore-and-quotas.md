@@ -12,7 +12,9 @@ Date: 2027-01-09. Status: fixed.
 So only after a quota's refusal does the restore add up what is left to do, as apply would. If that fits, it frees room first. If not, it fails with nothing removed.
 A first version let a result pass that was over the limit but no larger than the present, as apply does for one update. The model test `TestThePastUnderRandomRules` showed that its additions were then refused.
 
-**What is left.** If others fill the quota or the servers fail after that, the removed entries are only in the history until the restore is run again.
+An independent test of the fix found two more refusals. The sum counted purged files, which it now leaves out. And renames in a directory that was over its quota could no longer be undone, so each is now one group.
+
+**What is left.** Over a quota, a move of more than 256 entries to another directory cannot be undone by a restore. If others fill the quota or the servers fail after that, the removed entries are only in the history until the restore is run again.
 A directory that is too large for one update, and gives way to a file, is emptied first.
 
-**Tests.** `restore-removes-a-file-without-its-replacement`, `restore-under-a-quota-never-succeeds`, `TestRestoreMakesRoomOnlyIfItsResultFits`.
+**Tests.** `restore-cannot-undo-renames-over-a-quota`, `restore-counts-a-purged-file-against-the-quota`, `restore-removes-a-file-without-its-replacement`, `restore-under-a-quota-never-succeeds`, `TestRestoreMakesRoomOnlyIfItsResultFits`.

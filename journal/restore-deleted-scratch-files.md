@@ -12,4 +12,7 @@ Date: 2027-01-09. Status: fixed.
 has a condition, so a file that is written meanwhile stays too: the restore then plans again. Restoring just that path fails, and says why.
 Elsewhere changes have no condition: the history keeps what they replace, and one busy file would stop a restore for ever.
 
-**Tests.** `restore-deletes-scratch-files`, `TestRestoreKeepsScratchFilesWithTheirDirectories`, `TestRestoreKeepsAScratchFileThatIsWrittenMeanwhile`.
+**What that broke**, as an independent test of the fix found. A restore's own files were scratch, so no later restore replaced them: they now keep their history.
+And a file whose name a scratch file had taken was removed from where it had moved to: it now stays, with a warning.
+
+**Tests.** `restore-under-a-scratch-rule-cannot-be-undone`, `restore-removes-a-moved-file-whose-name-a-scratch-file-took`, `restore-deletes-scratch-files`, `TestRestoreKeepsScratchFilesWithTheirDirectories`, `TestRestoreKeepsAScratchFileThatIsWrittenMeanwhile`.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
@@ -41,7 +40,9 @@ func (hi *history) readOldState(ctx context.Context, r ReadRequest) (*ReadResult
 	for i := 0; err == nil && i < len(r.Queries); i++ {
 		query, found := &r.Queries[i], &reading.Found[i]
 		if !r.ShowsUnprotected && !verify.SignedByPresentWriter(reading.Policy, hi.KnownPolicy(), query.Path, found) {
-			err = hi.hideUnprotected(ctx, reading, query, found)
+			err = hi.refuseUnprotected(ctx, reading.Policy, func(now *state.Policy, paths verify.OldPaths) bool {
+				return verify.BeforeProtection(reading.Policy, now, paths, query, found)
+			})
 		}
 		if rule := reading.Policy.Rule(query.Path); err == nil && rule.Chain > 0 {
 			err = hi.checkOnChain(ctx, reading, rule, found)
@@ -51,42 +52,6 @@ func (hi *history) readOldState(ctx context.Context, r ReadRequest) (*ReadResult
 		return nil, err
 	}
 	return reading, nil
-}
-
-// hideUnprotected refuses an answer that is hidden. From a listing it only takes the symlinks that are.
-func (hi *history) hideUnprotected(ctx context.Context, reading *ReadResult, query *format.Query, found *state.Answer) error {
-	refuse := func(query *format.Query, found *state.Answer) error {
-		return hi.refuseUnprotected(ctx, reading.Policy, func(now *state.Policy, paths verify.OldPaths) bool {
-			return verify.BeforeProtection(reading.Policy, now, paths, query, found)
-		})
-	}
-	if err := refuse(query, found); err != ErrUnprotected || len(found.Children) == 0 {
-		return err
-	}
-	listed := found.Children
-	found.Children = nil
-	if err := refuse(query, found); err != nil {
-		return err
-	}
-	for _, child := range listed {
-		var entry state.Answer
-		var err error
-		if child.Decode(&entry.Entry).Kind == format.Symlink {
-			err = refuse(&format.Query{Path: append(slices.Clip(query.Path), child.Tag.Name())}, &entry)
-		}
-		switch err {
-		case nil:
-			found.Children = append(found.Children, child)
-		case ErrUnprotected:
-			hi.config.Logger.Warn("left out a symlink that was on the way to a directory which is protected now", "epoch", reading.Size)
-		default:
-			return err
-		}
-	}
-	if found.More && len(found.Children) == 0 { // no later page could be asked for
-		return ErrUnprotected
-	}
-	return nil
 }
 
 // refuseUnprotected fails with ErrUnprotected if an answer under an old policy is hidden. Only
