@@ -7,5 +7,6 @@ Date: 2027-01-09. Status: fixed.
 **Cause.** It needed the name.
 
 **Fix.** `get` and `put` both copy it with the other files, under a temporary name, and rename it last. One update for the whole exchange would need no such name, but a directory can hold more than an update can name.
+An independent test of the fix found that a quota then needed room for both. So where it has none, `put` tries that one update, before any other deletion.
 
-**Test.** `get-deletes-before-a-file-that-fails`, `TestAPutDeletesNothingIfADirectorysSuccessorIsRefused`.
+**Test.** `get-deletes-before-a-file-that-fails`, `put-delete-cannot-replace-a-directory-under-a-quota`, `TestAPutDeletesNothingIfADirectorysSuccessorIsRefused`.

@@ -84,6 +84,7 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, options 
 		p.do(p.confirm)
 		p.wait()
 	})
+	p.exchangeUnstaged()
 	if p.mayDelete(len(p.extras)) {
 		p.saveAll(p.deleteExtras)
 	}
@@ -123,18 +124,24 @@ func (p *putter) openTop(info fs.FileInfo) (_ *client.Info, err error) {
 // saveAll returns once all that produce has queued is saved or refused.
 // Whatever has gathered while one update was being saved makes up the next.
 func (p *putter) saveAll(produce func()) {
-	p.queue = make(chan edit, maxBatch)
-	go func() {
-		produce()
-		close(p.queue)
-	}()
-	for first := range p.queue {
+	for first := range p.produce(produce) {
 		batch := []edit{first}
 		for len(batch) < maxBatch && len(p.queue) > 0 {
 			batch = append(batch, <-p.queue)
 		}
 		p.save(batch)
 	}
+}
+
+// produce runs a function that queues edits, and returns those as they come.
+func (p *putter) produce(run func()) <-chan edit {
+	queue := make(chan edit, maxBatch)
+	p.queue = queue
+	go func() {
+		run()
+		close(queue)
+	}()
+	return queue
 }
 
 func (p *putter) setTimes() {
@@ -197,30 +204,37 @@ func (p *putter) setTop(name string, info fs.FileInfo) error {
 	return err
 }
 
-// save applies a batch. An update is refused as a whole, so it halves one until it has found the entries at fault.
-func (p *putter) save(batch []edit) {
+// apply makes one update of a batch.
+func (p *putter) apply(batch []edit) error {
+	defer p.observer.Advanced(0)
 	var changes []client.Change
-	batch = slices.DeleteFunc(slices.Clone(batch), func(e edit) bool { return p.isInRefused(e.name) })
 	for _, e := range batch {
 		changes = append(changes, e.basis.guard(e.changes[0]))
 		changes = append(changes, e.changes[1:]...)
 	}
-	if len(changes) == 0 || p.ctx.Err() != nil {
+	if !p.DryRun {
+		p.hasSaved = true
+		if _, err := p.client.Apply(p.ctx, changes...); err != nil {
+			return err
+		}
+	}
+	for _, e := range batch {
+		if e.report != nil {
+			p.Report(*e.report)
+		}
+	}
+	return nil
+}
+
+// save applies a batch. An update is refused as a whole, so it halves one until it has found the entries at fault.
+func (p *putter) save(batch []edit) {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(e edit) bool { return p.isInRefused(e.name) })
+	if len(batch) == 0 || p.ctx.Err() != nil {
 		return
 	}
-	var err error
-	if !p.DryRun {
-		_, err = p.client.Apply(p.ctx, changes...)
-		p.hasSaved = true
-	}
-	p.observer.Advanced(0)
+	err := p.apply(batch)
 	switch half := len(batch) / 2; {
 	case err == nil:
-		for _, e := range batch {
-			if e.report != nil {
-				p.Report(*e.report)
-			}
-		}
 	case !concernsOneEntry(err):
 		p.fail(err)
 	case half > 0:

@@ -1,10 +1,7 @@
 package transfer
 
 import (
-	"crypto/rand"
-	"errors"
 	"io/fs"
-	"os"
 	"path"
 
 	"forkguard.dev/forkguard/client"
@@ -15,12 +12,6 @@ type savedExtra struct {
 	relative  string
 	info      *client.Info
 	successor *successor // or nil
-}
-
-// A successor is saved under a temporary name, until the directory in its way has gone.
-type successor struct {
-	staged string
-	report *Change
 }
 
 // noteExtra is given the directory that holds the entry, from the top.
@@ -40,49 +31,11 @@ func (p *putter) addExtra(extra savedExtra) {
 	p.extras = append(p.extras, extra)
 }
 
-// stageSuccessor saves a file or a symlink that is to take the place of a directory.
-func (p *putter) stageSuccessor(relative string, info fs.FileInfo, dir *client.Info) (err error) {
-	local, name := p.paths(relative)
-	staged := path.Join(path.Dir(name), partialPrefix+rand.Text())
-	var change client.Change
-	if info.Mode().IsRegular() {
-		var content *client.Content
-		if content, info, err = p.upload(local, name); err != nil {
-			return err
-		}
-		change = client.Write(staged, content, AttrOf(info))
-	} else {
-		target, err := fromDisk(p.observer, func() (string, error) { return os.Readlink(local) })
-		if err != nil {
-			return err
-		}
-		change = client.Symlink(staged, target, AttrOf(info))
-	}
-	p.noteStale(path.Dir(name))
-	p.queue <- edit{name: name, changes: []client.Change{change}, creates: true}
-	p.addExtra(savedExtra{relative, dir, &successor{staged, p.change(Create, name, info)}})
-	return nil
-}
-
-// discardSuccessors removes those that have not got their names.
-func (p *putter) discardSuccessors() {
-	for _, extra := range p.extras {
-		if extra.successor == nil || p.DryRun {
-			continue
-		}
-		p.do(func() error {
-			_, err := p.client.Apply(p.ctx, client.Unlink(extra.successor.staged))
-			if errors.Is(err, client.ErrNotExist) {
-				return nil
-			}
-			return err
-		})
-	}
-}
-
 func (p *putter) deleteExtras() {
 	for _, extra := range p.extras {
-		p.directory(func() error { return p.deleteExtra(extra) })
+		if !extra.successor.lacksRoom() {
+			p.directory(func() error { return p.deleteExtra(extra) })
+		}
 	}
 	p.wait()
 }
@@ -99,7 +52,7 @@ func (p *putter) deleteExtra(extra savedExtra) error {
 	case !isGone:
 		return &fs.PathError{Op: "put", Path: name, Err: errHoldsMore}
 	}
-	p.queue <- edit{name: name, changes: []client.Change{client.RenameNoReplace(extra.successor.staged, name)}, report: extra.successor.report}
+	p.queue <- edit{name: name, changes: []client.Change{extra.successor.install(name)}, report: extra.successor.report}
 	return nil
 }
 
