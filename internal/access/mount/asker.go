@@ -28,6 +28,7 @@ type asker struct {
 	name     alias
 	at       time.Time // is set only for a thread with no number
 	viewedAt string    // the path at which a stale view has shown the node, if one has
+	serial   uint64    // the last before its lookup
 	refused  bool      // it has been refused the node under another name once
 }
 
@@ -41,7 +42,7 @@ func (n *node) noteAsker(found *finding) {
 		}
 		return a.thread == thread || crowded && a.thread.HasEnded()
 	})
-	a := asker{thread: thread, name: name}
+	a := asker{thread: thread, name: name, serial: found.began}
 	if thread == 0 {
 		a.at = time.Now()
 	}
@@ -54,8 +55,13 @@ func (n *node) noteAsker(found *finding) {
 // hasMisled reports whether a stale view has just led a thread to n by a path that n is now known to have left. The caller holds mu.
 func (n *node) hasMisled(thread kernel.Thread) bool {
 	return thread != 0 && slices.ContainsFunc(n.askers, func(a asker) bool {
-		return a.thread == thread && a.viewedAt != "" && a.viewedAt != n.path()
+		return a.thread == thread && a.viewedAt != "" && a.viewedAt != n.path() && !n.wasMovedHereSince(a.serial)
 	})
+}
+
+// wasMovedHereSince reports whether this mount has renamed n, or a directory above it, after a serial. The caller holds mu.
+func (n *node) wasMovedHereSince(serial uint64) bool {
+	return n != nil && (n.lostName > serial || n.parent.wasMovedHereSince(serial))
 }
 
 // noteUse records that a thread has made a request of n's entry, and so is not between a rename's lookups. The caller holds mu.

@@ -65,3 +65,27 @@ func TestTheTwoLookupsOfARenameBetweenLinksGiveOneNode(t *testing.T) {
 		t.Error("the names have a node each")
 	}
 }
+
+func TestAThreadThatAViewHasLedToADirectoryWalksAgainOnlyAfterAnotherMachinesRename(t *testing.T) {
+	for by, want := range map[string]fuse.Status{"this mount": fuse.OK, "another machine": fuse.Status(syscall.ESTALE)} {
+		t.Run(by, func(t *testing.T) {
+			b := newStaleBench(t)
+			b.applyAsBob(client.Mkdir("/d", client.Attr{}), client.Mkdir("/d/sub", client.Attr{}))
+			b.thread = 1
+			walker := fuse.Caller{Pid: uint32(os.Getpid())}
+			dir := b.walkTo("d")
+			b.wantOK(b.fs.GetAttr(nil, &fuse.GetAttrIn{InHeader: fuse.InHeader{NodeId: dir, Caller: fuse.Caller{Pid: b.thread}}}, new(fuse.AttrOut)))
+			var sub fuse.EntryOut
+			b.wantOK(b.fs.Lookup(nil, &fuse.InHeader{NodeId: dir, Caller: walker}, "sub", &sub))
+			if want.Ok() {
+				b.wantOK(b.fs.Rename(nil, &fuse.RenameIn{InHeader: fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, Newdir: fuse.FUSE_ROOT_ID}, "d", "e"))
+			} else {
+				b.applyAsBob(client.Rename("/d", "/e"))
+				b.walkTo("e")
+			}
+			if got := b.fs.Mkdir(nil, &fuse.MkdirIn{InHeader: fuse.InHeader{NodeId: sub.NodeId, Caller: walker}}, "new", new(fuse.EntryOut)); got != want {
+				t.Errorf("its mkdir has ended with %v, want %v", got, want)
+			}
+		})
+	}
+}

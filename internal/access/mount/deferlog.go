@@ -4,7 +4,6 @@ package mount
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -14,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/sys/durable"
@@ -51,7 +49,7 @@ type logEntry struct {
 	Leases    []uint64
 	Processes []uint32
 	Appended  int64
-	File      uint64 // the inode number of the log, which a copy of the home does not share
+	File      uint64 // the identity of the log
 	// These are those of the update that is about to be signed, and of the one before it.
 	Tag, LastTag client.Tag
 }
@@ -78,9 +76,9 @@ func entryAbout(kind uint8, tickets []*ticket) *logEntry {
 
 // A deferLog is written under queue.mu. A nil one keeps nothing.
 type deferLog struct {
-	file  *os.File
-	inode uint64
-	size  int64
+	file     *os.File
+	identity uint64
+	size     int64
 	framer
 }
 
@@ -138,16 +136,16 @@ func openLog(home string) (*deferLog, backlog, error) {
 	if err == nil && !known {
 		err = fmt.Errorf("%s is damaged, or from a newer program", name)
 	}
-	var info syscall.Stat_t
-	if err := cmp.Or(err, syscall.Stat(name, &info)); err != nil {
+	if err != nil {
 		return nil, backlog{}, errors.Join(err, file.Close())
 	}
-	left := readFrames(frames, info.Ino)
-	return &deferLog{file: file, inode: info.Ino, size: int64(len(all) - len(left.damaged))}, left, nil
+	identity := identityOf(name)
+	left := readFrames(frames, identity)
+	return &deferLog{file: file, identity: identity, size: int64(len(all) - len(left.damaged))}, left, nil
 }
 
 // readFrames takes a frame that is cut short for damage too, as its length may be what is wrong.
-func readFrames(frames []byte, inode uint64) (left backlog) {
+func readFrames(frames []byte, identity uint64) (left backlog) {
 	for len(frames) >= frameHeader {
 		end := frameHeader + int64(binary.BigEndian.Uint32(frames))
 		if end > int64(len(frames)) {
@@ -159,7 +157,7 @@ func readFrames(frames []byte, inode uint64) (left backlog) {
 		if !intact || gob.NewDecoder(bytes.NewReader(payload)).Decode(&e) != nil || !e.isComplete() {
 			break
 		}
-		if e.File != inode {
+		if e.File != identity {
 			e.Appended = 0 // The original of this home may have saved it, and only a condition keeps it from arriving twice.
 		}
 		left.note(&e)
@@ -190,7 +188,7 @@ func (l *deferLog) append(e *logEntry) error {
 	if l == nil {
 		return nil
 	}
-	e.File = l.inode
+	e.File = l.identity
 	frame, err := l.frame(e)
 	if err != nil {
 		return err

@@ -10,7 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
@@ -26,7 +27,7 @@ const holdersDir = "holders"
 
 // A holding describes a lock to later processes. It is stored as JSON.
 type holding struct {
-	Folder         uint64 // the inode number of holdersDir, which a copy of the home does not share
+	Folder         uint64 // the identity of holdersDir
 	Mount          kernel.Process
 	Sight          kernel.Sight // of Mount
 	Taker          kernel.Process
@@ -38,10 +39,11 @@ type holding struct {
 	holder uint32 // the process that was last found to have File open
 }
 
-func inodeAt(name string) uint64 {
-	var info syscall.Stat_t
-	_ = syscall.Stat(name, &info) // Nothing in a folder can be used if this fails.
-	return info.Ino
+// identityOf returns a number that no copy of a file or folder shares. A copy may get its inode number, but is born later.
+func identityOf(name string) uint64 {
+	var info unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, name, 0, unix.STATX_INO|unix.STATX_BTIME, &info) // It cannot be used either if this fails.
+	return info.Ino ^ uint64(info.Btime.Sec)<<32 ^ uint64(info.Btime.Nsec)
 }
 
 // holdingOf returns the name of l's file in the home.
@@ -65,7 +67,7 @@ func (f *fileSystem) storeHolding(l *fileLock, through handle) error {
 	if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
 		return client.LocalError(err)
 	}
-	h.Folder, h.Taker = inodeAt(filepath.Dir(name)), kernel.FindProcess(taker)
+	h.Folder, h.Taker = identityOf(filepath.Dir(name)), kernel.FindProcess(taker)
 	h.Opening = kernel.Opening{Mode: through.accessMode, At: through.openedAt, By: kernel.Thread(through.opener).Process()}
 	data, _ := json.Marshal(h) // It has only numbers and a string.
 	if err := os.WriteFile(name, data, 0o600); err != nil {
@@ -107,7 +109,7 @@ func loadEarlierLocks(home string) *earlierLocks {
 		if err != nil {
 			continue
 		}
-		if json.Unmarshal(data, h) != nil || h.Folder != inodeAt(dir) {
+		if json.Unmarshal(data, h) != nil || h.Folder != identityOf(dir) {
 			_ = os.Remove(h.stored) // It was never granted, or was another device's. If it stays, it is left out again.
 			continue
 		}
