@@ -61,6 +61,7 @@ func (r *resaver) findSequels(ctx context.Context, list []CutOff, earlier map[ch
 			x.sequel = rewritten
 		}
 		if x.To != "" {
+			x.makesWay = x.Op == "rename" && len(awaitsLost.moved(x.Path, x.To)) > 0
 			awaitsLost.add(awaitsLost.moved(x.To, x.Path))
 		}
 		if x.To != "" || x.Op == "remove" { // which may be of a directory above

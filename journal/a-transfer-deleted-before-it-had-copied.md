@@ -8,5 +8,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** `get` and `put` both copy it with the other files, under a temporary name, and rename it last. One update for the whole exchange would need no such name, but a directory can hold more than an update can name.
 An independent test of the fix found that a quota then needed room for both. So where it has none, `put` tries that one update, before any other deletion.
+That test also found the mirror image: a file in a directory's way went at once. It is now moved aside, and gets its name back if any entry fails.
 
-**Test.** `get-deletes-before-a-file-that-fails`, `put-delete-cannot-replace-a-directory-under-a-quota`, `TestAPutDeletesNothingIfADirectorysSuccessorIsRefused`.
+**Test.** `get-deletes-before-a-file-that-fails`, `put-delete-cannot-replace-a-directory-under-a-quota`, both `*-removes-a-file-before-the-directory-in-its-place-is-filled`, `TestAPutDeletesNothingIfADirectorysSuccessorIsRefused`.

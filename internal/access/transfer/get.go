@@ -87,9 +87,10 @@ type getter struct {
 	boundary *boundary
 	madeRoot bool // the root was not there before
 
-	mu     sync.Mutex
-	dirs   []madeDir // each after its parent
-	extras []localExtra
+	mu        sync.Mutex
+	dirs      []madeDir // each after its parent
+	extras    []localExtra
+	displaced []*displaced
 }
 
 type madeDir struct {
@@ -125,6 +126,7 @@ func GetTree(ctx context.Context, c *client.Client, view *client.View, name, loc
 	g.walk = newWalk(ctx, options.Observer)
 	g.directory(func() error { return g.getDir(name, ".", &info, g.lstat(".")) })
 	g.wait()
+	g.settleDisplaced()
 	if g.mayDelete(len(g.extras)) {
 		g.deleteExtras()
 		g.wait()
@@ -289,7 +291,9 @@ func (g *getter) makeDir(local string, info client.Info) error {
 			if err := g.checkReplaceable(local); err != nil {
 				return err
 			}
-			g.root.Remove(local) // above all a symlink, which would lead elsewhere
+			if err := g.makeWay(local); err != nil { // above all a symlink, which would lead elsewhere
+				return err
+			}
 		}
 		err = g.root.Mkdir(local, whileWriting(mode)|0o100)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -44,7 +43,7 @@ func (t *target) place(ctx context.Context, name string, f *client.File) error {
 
 // stage writes f beside name, and returns where.
 func (t *target) stage(ctx context.Context, name string, f *client.File) (temp string, err error) {
-	temp = filepath.Join(filepath.Dir(name), partialPrefix+rand.Text())
+	temp = temporaryBeside(name)
 	err = t.tryToStage(ctx, temp, name, f)
 	if errors.Is(err, syscall.ENOSPC) && t.client.MakeRoom(f.Info().Size) {
 		t.Observer.Found(f.Info().Size)

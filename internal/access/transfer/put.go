@@ -36,17 +36,19 @@ type putter struct {
 	dirs  map[string]client.Attr
 	stale map[string]bool // the directories that need it
 
-	matched []matchedFile // see confirm
-	extras  []savedExtra
+	matched   []matchedFile // see confirm
+	extras    []savedExtra
+	displaced []*displaced // only save adds to it
 }
 
 // An edit is the changes for one entry. Nothing is saved but through one.
 type edit struct {
-	name    string
-	changes []client.Change
-	creates bool
-	report  *Change // once it is saved
-	basis   *basis  // nil if it is right whatever the entry holds
+	name      string
+	changes   []client.Change
+	creates   bool
+	displaces *displaced // or nil
+	report    *Change    // once it is saved
+	basis     *basis     // nil if it is right whatever the entry holds
 }
 
 // PutTree makes the directory name hold all that the local directory does. It
@@ -85,6 +87,7 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, options 
 		p.wait()
 	})
 	p.exchangeUnstaged()
+	p.settleDisplaced()
 	if p.mayDelete(len(p.extras)) {
 		p.saveAll(p.deleteExtras)
 	}
@@ -219,6 +222,7 @@ func (p *putter) apply(batch []edit) error {
 		}
 	}
 	for _, e := range batch {
+		p.noteDisplacing(&e)
 		if e.report != nil {
 			p.Report(*e.report)
 		}
@@ -364,7 +368,7 @@ func (p *putter) putDir(relative string, info fs.FileInfo, old *client.Info) err
 		if err := p.client.MayWrite(p.ctx, name); err != nil {
 			return err
 		}
-		p.enqueue(name, info, old, client.EnsureDir(name, AttrOf(info)))
+		p.makeDir(p.creation(name, info, old, client.EnsureDir(name, AttrOf(info))), old)
 	}
 	for _, e := range entries {
 		if below := path.Join(relative, e.Name()); !p.Exclude.Match(below, e.IsDir()) {

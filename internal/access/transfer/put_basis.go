@@ -62,9 +62,10 @@ func (p *putter) reconsider(e edit) error {
 		return nil
 	case b.demand == notNewer:
 		e.changes = inPlaceOf(now, e.name, 0, e.changes[len(e.changes)-1])
-	case b.demand == sameSave && now == nil: // which is all that a removal wants
+	case b.demand == sameSave && now == nil && !e.creates: // which is all that a removal wants
 		return nil
 	case now == nil || !b.holdsFor(now):
+		p.refused[e.name] = e.creates
 		return &fs.PathError{Op: "put", Path: e.name, Err: errChangedMeanwhile}
 	}
 	b.seen = now

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -33,7 +32,7 @@ func (p *putter) stageSuccessor(relative string, info fs.FileInfo, dir *client.I
 	if err != nil {
 		return err
 	}
-	s.staged = path.Join(path.Dir(name), partialPrefix+rand.Text())
+	s.staged = temporaryBeside(name)
 	if !p.DryRun {
 		_, err = p.client.Apply(p.ctx, s.saveAs(s.staged))
 	}
@@ -64,7 +63,7 @@ func (p *putter) readSuccessor(local, name string, info fs.FileInfo) (*successor
 // exchangeUnstaged comes before all other deletions, since a quota may still refuse those successors.
 func (p *putter) exchangeUnstaged() {
 	for _, extra := range p.extras {
-		if extra.successor.lacksRoom() && p.leftOut == 0 {
+		if extra.successor.lacksRoom() && p.isComplete() {
 			p.do(func() error { return p.exchange(extra) })
 		}
 	}
@@ -76,7 +75,7 @@ func (p *putter) exchange(extra savedExtra) error {
 	for e := range p.produce(func() { p.do(func() error { return p.deleteExtra(extra) }) }) {
 		batch = append(batch, e)
 	}
-	if p.leftOut > 0 || p.ctx.Err() != nil {
+	if !p.isComplete() {
 		return nil
 	}
 	if len(batch) > client.MaxChanges {

@@ -60,6 +60,9 @@ func newChange(action Action, relative string, mode fs.FileMode, size int64) Cha
 
 var errHoldsMore = errors.New("is a directory, and holds entries that are not to be deleted")
 
+// isComplete reports whether all has succeeded so far.
+func (w *walk) isComplete() bool { return w.leftOut == 0 && w.ctx.Err() == nil }
+
 // mayDelete is asked once all else is done, with the number of entries that are due to go.
 func (w *walk) mayDelete(extras int) bool {
 	if extras == 0 || w.ctx.Err() != nil {
