@@ -29,6 +29,7 @@ type asker struct {
 	at       time.Time // is set only for a thread with no number
 	viewedAt string    // the path at which a stale view has shown the node, if one has
 	serial   uint64    // the last before its lookup
+	links    int       // how many names the entry had then
 	refused  bool      // it has been refused the node under another name once
 }
 
@@ -42,7 +43,7 @@ func (n *node) noteAsker(found *finding) {
 		}
 		return a.thread == thread || crowded && a.thread.HasEnded()
 	})
-	a := asker{thread: thread, name: name, serial: found.began}
+	a := asker{thread: thread, name: name, serial: found.began, links: n.info.Links}
 	if thread == 0 {
 		a.at = time.Now()
 	}
@@ -88,7 +89,9 @@ func (n *node) forgetAskersOf(name alias) {
 func (n *node) renamer(found *finding) *asker {
 	for i, a := range n.askers {
 		isRecent := a.thread != 0 || found.asked.Sub(a.at) < hiddenAskTime
-		if a.thread == found.thread && a.name != found.alias && isRecent && !slices.Contains(found.links, a.name) {
+		wereLinks := !n.info.IsDir() && found.leadsTo(n) && found.info.Links < a.links // A rename keeps the count.
+		areLinks := slices.Contains(found.links, a.name)
+		if a.thread == found.thread && a.name != found.alias && isRecent && !wereLinks && !areLinks {
 			return &n.askers[i]
 		}
 	}
