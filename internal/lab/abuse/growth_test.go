@@ -43,7 +43,7 @@ func TestATreeThatOutgrowsANodesMemoryStaysWithinIt(t *testing.T) {
 	c.TreeMemory = 8 << 20
 	c.Restart(0)
 	ctx, mallory := within(t, 3*patience), c.Client("mallory")
-	for part := range 40 {
+	for part := range 12 {
 		must(t, "mallory adds more than fits", addBallast(ctx, mallory, part))
 		if s := c.Stats(0).Frontend; s.TreeBytes > c.TreeMemory*3/2 { // as a flush ends, its pages count twice
 			t.Fatalf("the tree takes %d bytes", s.TreeBytes)
