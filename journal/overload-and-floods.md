@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Status: current. None of it has run on separate machines.
 
+**The goodput here is that of calls with no short deadline.** With deadlines of 2 s it was zero, until [a later fix](overload-with-short-deadlines-confirms-no-save.md), whose entry has the present figures.
+
 All figures are single runs on a machine of 32 cores with a load average of 135 to 340, so they are rough.
 
 ## Three times the capacity

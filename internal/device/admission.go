@@ -42,6 +42,7 @@ const (
 //     gives way to all others, and one with a short deadline joins only as many as are answered before that.
 //   - Calls are refused only if they keep coming faster than they are answered. A burst, an outage, and a
 //     fixed number of callers (up to largestPool, unless they start together) never do that, however long the wait.
+//     Refusals end once the number of callers stops growing.
 //
 // journal/overload-and-floods.md has the numbers.
 type admission struct {
@@ -60,6 +61,7 @@ type admission struct {
 	reviewing bool
 	growth    backlogGrowth
 	shedUntil time.Time
+	trial     shedTrial
 }
 
 type waiter struct {
@@ -94,6 +96,23 @@ type backlogGrowth struct {
 	sampled time.Time
 	highest int
 	seconds int
+}
+
+// A shedTrial suspends refusals from time to time, until the backlog has grown again. Callers who
+// call again as soon as they are refused would otherwise be refused for ever.
+type shedTrial struct {
+	next   time.Time
+	toPass int // the backlog that ends the present one, or 0
+}
+
+func (t *shedTrial) showsOverload(backlog int, now time.Time) bool {
+	if t.toPass == 0 && now.After(t.next) {
+		t.toPass = backlog + backlog/growthPart
+	}
+	if t.toPass > 0 && backlog > t.toPass {
+		*t = shedTrial{next: now.Add(overloadLasts)}
+	}
+	return t.toPass == 0
 }
 
 // acquire waits for a place, which the caller must release.
@@ -245,7 +264,11 @@ func (a *admission) review() {
 	}
 	backlog := a.inFlight + waiters
 	a.growth.sample(backlog, a.progressAt, now)
-	if a.growth.seconds >= overloadSeconds && backlog > largestPool || now.Before(a.shedUntil) {
+	begins := a.growth.seconds >= overloadSeconds && backlog > largestPool
+	if begins {
+		a.trial = shedTrial{next: now.Add(overloadLasts)}
+	}
+	if begins || now.Before(a.shedUntil) && a.trial.showsOverload(backlog, now) {
 		a.shed(&a.late, now)
 		a.shed(&a.waiting, now)
 	}

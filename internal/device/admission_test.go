@@ -84,6 +84,18 @@ func TestALargePoolThatStartsSlowlyIsNotShed(t *testing.T) {
 	}
 }
 
+func TestRefusalsEndOnceAPoolHasStarted(t *testing.T) {
+	withModelCluster(t, func(t *testing.T, m *modelCluster) {
+		m.startPool(1000, 100)
+		time.Sleep(2 * overloadLasts)
+		shed := m.shed.Load()
+		m.calls.Wait()
+		if more := m.shed.Load() - shed; more > 0 {
+			t.Errorf("%d more calls were shed", more)
+		}
+	})
+}
+
 func TestALastingOverloadIsShed(t *testing.T) {
 	withModelCluster(t, func(t *testing.T, m *modelCluster) {
 		m.offer(3*modelCapacity, 20, true)

@@ -8,8 +8,28 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
+
+// See journal/dead-devices-pins-pile-up.md.
+func TestARevokedDeviceLeavesAtMostOnePin(t *testing.T) {
+	openbug.Expect(t)
+	cluster := inproc.Start(t, 1)
+	bob := dialRaw(t, cluster, "bob")
+	pins := func() int { return len(cluster.Frontend(0).Ledger.PinsOf(bobsDevice)) }
+	for pins() < 20 {
+		fx.Must(0, bob.read(format.Query{}))
+		_, _, err := bob.Recv()
+		fx.Must(0, err)
+	}
+	bob.Close()
+	fx.Must(0, cluster.Client("alice").Revoke(t.Context(), "bob"))
+	fx.Must(cluster.Client("carol").Stat(t.Context(), "/"))
+	if left := pins(); left > 1 {
+		openbug.Shown(t, "%d pins stay that nobody can ever release", left)
+	}
+}
 
 // The cap is checked when a request arrives, so many that are in flight at once must not add up to much more.
 func TestADeviceThatFloodsItsSessionsGetsFewPins(t *testing.T) {

@@ -71,17 +71,20 @@ func (l *Ledger) coldSnapshotContents(h cold.History, size uint64, withUnchanged
 		return err
 	}
 	return l.eachDir(func(dir format.Stamp) error {
-		later, err := l.readDir(dir, r.checkpoint)
-		if err != nil || len(later.items) == 0 {
+		later, whole, err := l.scanDir(dir, r.checkpoint)
+		if err != nil || whole.isEmpty() {
 			return err
 		}
 		changed, err := r.layer(dir)
-		for i := 0; i < len(later.items) && err == nil; i++ {
-			if _, isChanged := slices.BinarySearchFunc(changed, later.items[i], dirItem.compare); !isChanged {
-				err = file(dir, later.items[i].record)
-			}
+		if err != nil {
+			return err
 		}
-		return err
+		return later(func(item dirItem) error {
+			if _, isChanged := slices.BinarySearchFunc(changed, item, dirItem.compare); isChanged {
+				return nil
+			}
+			return file(dir, item.record)
+		})
 	})
 }
 

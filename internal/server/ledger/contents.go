@@ -27,13 +27,17 @@ func (l *Ledger) visitFiles(checkpoints []uint64, scratchFrom uint64, pace func(
 	return l.eachDir(func(dir format.Stamp) error {
 		for left := checkpoints; len(left) > 0 && dir != registryDir; {
 			size := left[len(left)-1]
-			s, err := l.readDir(dir, size)
-			for i := 0; i < len(s.items) && err == nil; i++ {
-				var e format.Entry
-				if record := s.items[i].record; record[0] == plainRecord {
-					err = cmp.Or(codec.Decode(record[1:], &e), visit.content(&e.Content, size >= scratchFrom), pace())
-				}
+			items, s, err := l.scanDir(dir, size)
+			if err != nil {
+				return err
 			}
+			err = items(func(item dirItem) error {
+				if item.record[0] != plainRecord {
+					return nil
+				}
+				var e format.Entry
+				return cmp.Or(codec.Decode(item.record[1:], &e), visit.content(&e.Content, size >= scratchFrom), pace())
+			})
 			if err = cmp.Or(err, pace()); err != nil {
 				return err
 			}

@@ -3,7 +3,10 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
@@ -30,25 +33,35 @@ func scanOf(items []dirItem) dirScan {
 // rangeBytes is how much of a directory's layers is in memory at once.
 func (l *Ledger) rangeBytes() int { return cmp.Or(l.options.rangeBytes, heap.Buffer(256<<20, 8<<20)) }
 
-// scanDir is readDir for a directory of any size. The usage is right after each whole scan.
-func (l *Ledger) scanDir(dir format.Stamp, size uint64) (dirScan, *dirUsage, error) {
+// A scannedDir that is large lists no items, and has its usage only after a whole scan.
+type scannedDir struct {
+	listing
+	isLarge bool
+}
+
+func (d *scannedDir) isEmpty() bool { return !d.isLarge && len(d.items) == 0 }
+
+// scanDir is readDir for a directory of any size. A scan fails if the layers have been pruned meanwhile.
+func (l *Ledger) scanDir(dir format.Stamp, size uint64) (dirScan, *scannedDir, error) {
 	small, err := l.readDirUpTo(dir, size, l.rangeBytes())
 	if err != errHugeDir {
-		return scanOf(small.items), &small.dirUsage, err
+		return scanOf(small.items), &scannedDir{listing: small}, err
 	}
-	r := &rangeScanner{Ledger: l}
+	r := &rangeScanner{Ledger: l, whole: scannedDir{isLarge: true}}
 	err = l.eachPage(dir, size, r.notePage)
 	return func(visit func(dirItem) error) error {
-		r.usage = dirUsage{}
+		r.whole.dirUsage = dirUsage{}
 		return r.scan(format.Tag{}, 0, r.bytes, visit)
-	}, &r.usage, err
+	}, &r.whole, err
 }
+
+var errLayerGone = errors.New("a directory's layer was removed while it was read")
 
 type rangeScanner struct {
 	*Ledger
 	pages []pageSpan // the newest layer first
 	bytes int        // in them
-	usage dirUsage
+	whole scannedDir
 }
 
 // A pageSpan says which tags a page may have.
@@ -61,7 +74,8 @@ func (s *pageSpan) meets(prefix format.Tag, depth int) bool {
 	return hasPrefix(s.first, prefix, depth) || compareTags(&s.first, &prefix) < 0 && compareTags(&prefix, &s.last) <= 0
 }
 
-func (r *rangeScanner) notePage(_ layer, k, page []byte) error {
+func (r *rangeScanner) notePage(y layer, k, page []byte) error {
+	r.whole.newest = max(r.whole.newest, y.size)
 	items, err := appendItems(nil, page)
 	if len(items) > 0 {
 		r.pages = append(r.pages, pageSpan{bytes.Clone(k), items[0].tag, items[len(items)-1].tag})
@@ -84,8 +98,8 @@ func (r *rangeScanner) scan(prefix format.Tag, depth, expected int, visit func(d
 		if size <= room {
 			var part listing
 			part.merge(found, nil)
-			r.usage.live += part.live
-			r.usage.stored += part.stored
+			r.whole.live += part.live
+			r.whole.stored += part.stored
 			return scanOf(part.items)(visit)
 		}
 		expected = size
@@ -105,6 +119,9 @@ func (r *rangeScanner) read(prefix format.Tag, depth, room int) (found []dirItem
 			continue
 		}
 		page, closer, err := r.db.Get(span.key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			err = errLayerGone // nobody may take this for a record that never was there
+		}
 		if err != nil {
 			return nil, 0, err
 		}

@@ -253,7 +253,7 @@ type changedDir struct {
 
 // putChanges adds that layer if it gives the right hash, and else has the whole directory asked for.
 func (s *stateFetcher) putChanges(d *changedDir) error {
-	below, _, err := s.scanDir(d.id, s.head.Size)
+	below, whole, err := s.scanDir(d.id, s.head.Size)
 	if err != nil {
 		return err
 	}
@@ -272,6 +272,12 @@ func (s *stateFetcher) putChanges(d *changedDir) error {
 		return nil
 	}
 	s.descend(&d.dirRef, after.subdirs, before)
+	if whole.isLarge { // so that it never has to be detached, which takes one batch for all of it
+		return s.putLayer(layer{d.id, s.head.Size, true}, func(visit func(dirItem) error) error {
+			_, err := d.applyTo(below, visit)
+			return err
+		})
+	}
 	return s.putLayer(layer{dir: d.id, size: s.head.Size}, scanOf(d.changes))
 }
 
@@ -339,8 +345,8 @@ func (s *stateFetcher) hideIfGone(dir format.Stamp) error {
 	if s.held[dir] {
 		return nil
 	}
-	before, err := s.readDirUpTo(dir, s.head.Size, s.rangeBytes())
-	if err != errHugeDir && (err != nil || len(before.items) == 0) {
+	_, before, err := s.scanDir(dir, s.head.Size)
+	if err != nil || before.isEmpty() {
 		return err
 	}
 	return s.putLayer(layer{dir, s.head.Size, true}, scanOf(nil))

@@ -97,7 +97,8 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 	return nil
 }
 
-// changes returns the items that a directory has got between two sizes, or none if its layers do not tell. They may miss a file that came
+// changes returns the items that a directory has got between two sizes, or none if its layers do not tell, or they are too many to hold.
+// They may miss a file that came
 // just before the first size and went just after. The taker then finds the wrong hash, and asks for all items.
 func (g *giver) changes(d *dirRef, s Span) (items []dirItem) {
 	if !d.isHeld || g.of.isRemains {
@@ -108,12 +109,15 @@ func (g *giver) changes(d *dirRef, s Span) (items []dirItem) {
 		if items, err = r.layer(d.id); err != nil {
 			return err
 		}
+		room := g.rangeBytes()
 		return g.eachPage(d.id, r.checkpoint, func(y layer, _, page []byte) (err error) {
-			switch {
+			switch room -= len(page); {
 			case y.size <= s.From:
 				return errEnough
 			case y.full:
 				return errors.New("it has been written anew")
+			case room < 0:
+				return errHugeDir
 			}
 			items, err = appendItems(items, bytes.Clone(page))
 			return err

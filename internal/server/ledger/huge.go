@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // An old directory of more than hugeDirBytes is never in memory as a whole. Its leaves are
@@ -21,7 +22,7 @@ import (
 // its items are, so that opening it reads only their pages.
 
 const (
-	// leavesPerPass bounds the items in one such range. That many hashedItems take 120 MB.
+	// leavesPerPass bounds the items in one such range. That many hashedItems take 120 MB. A small node takes fewer.
 	leavesPerPass = 1 << 21
 	// A range is split no further than this, since all of its items may have one tag.
 	maxPassDepth = 16
@@ -97,7 +98,7 @@ type outline struct {
 
 // outlineRange returns that of the tags which begin with depth bits of a prefix. It expects about some items, if that is known.
 func (d *hugeDir) outlineRange(prefix format.Tag, depth, expected int) (outline, error) {
-	room := cmp.Or(d.options.leavesPerPass, leavesPerPass)
+	room := cmp.Or(d.options.leavesPerPass, heap.Buffer(leavesPerPass, leavesPerPass/8))
 	if depth == maxPassDepth {
 		room = 1 << 30
 	}

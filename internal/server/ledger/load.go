@@ -136,7 +136,7 @@ func (ld *loader) dir(dir format.Stamp, want format.Hash, old triestore.Trie) (*
 
 // wholeDir inserts a directory that takes only its subdirectories from the image.
 func (ld *loader) wholeDir(dir format.Stamp, want format.Hash, old triestore.Trie) (*merkle.Node, error) {
-	items, usage, err := ld.ledger.scanDir(dir, ld.size)
+	items, whole, err := ld.ledger.scanDir(dir, ld.size)
 	if err != nil {
 		ld.failure.Store(new(err))
 		return nil, err
@@ -157,7 +157,7 @@ func (ld *loader) wholeDir(dir format.Stamp, want format.Hash, old triestore.Tri
 	if err := items(trie.add); err != nil {
 		return nil, err
 	}
-	ld.setUsage(dir, *usage)
+	ld.setUsage(dir, whole.dirUsage)
 	switch n, err := trie.finish(); {
 	case err != nil:
 		return nil, err

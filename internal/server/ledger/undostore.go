@@ -124,10 +124,11 @@ func (l *Ledger) checkKept(checkpoint uint64) error {
 	return nil
 }
 
+var errEnd = errors.New("nothing more is needed")
+
 // undoPart yields what expand makes of each database record in a part of a log, from one whose key ends in from on.
 func (l *Ledger) undoPart(prefix, from []byte, expand func(rest, value []byte) (records cold.Records, isLast bool, err error)) cold.Records {
 	return func(yield func(cold.Record, error) bool) {
-		errEnd := errors.New("nothing more is needed")
 		bounds := prefixed(prefix)
 		bounds.LowerBound = slices.Concat(prefix, from)
 		isOver := false
@@ -166,14 +167,18 @@ func (l *Ledger) emptiedLeaves(s Span, keys cold.Keys) cold.Records {
 			return cold.InPage(nil, keys), true, nil
 		}
 		c := cold.Change{Key: cold.Key{Dir: format.Stamp(binary.BigEndian.Uint64(id))}, IsGone: true}
-		before, err := l.readDir(c.Dir, s.From)
+		before, _, err := l.scanDir(c.Dir, s.From)
 		return func(yield func(cold.Record, error) bool) {
-			for _, item := range before.items {
+			err := before(func(item dirItem) error {
 				c.Tag = item.tag
 				c.Before = item.record
 				if r := c.Record(make([]byte, 0, c.RecordBytes())); keys.Has(r.Key) && !yield(r, nil) {
-					return
+					return errEnd
 				}
+				return nil
+			})
+			if err != nil && err != errEnd {
+				yield(cold.Record{}, err)
 			}
 		}, false, cmp.Or(err, codec.Decode(value, integer(&c.Epoch)))
 	})

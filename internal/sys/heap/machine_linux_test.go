@@ -12,8 +12,9 @@ func TestTheLimitOfEveryKindOfControlGroupIsFound(t *testing.T) {
 		files  map[string]string
 		want   int
 	}{
-		"a container": {"0::/\n", map[string]string{"memory.max": "500\n"}, 500},
-		"a service":   {"0::/system.slice/a.service\n", map[string]string{"system.slice/a.service/memory.max": "500\n"}, 500},
+		"a container":  {"0::/\n", map[string]string{"memory.max": "500\n"}, 500},
+		"a service":    {"0::/system.slice/a.service\n", map[string]string{"system.slice/a.service/memory.max": "500\n"}, 500},
+		"a soft limit": {"0::/\n", map[string]string{"memory.max": "max\n", "memory.high": "450\n"}, 450},
 		"its slice": {"0::/a.slice/b.service\n", map[string]string{
 			"a.slice/memory.max": "400\n", "a.slice/b.service/memory.max": "max\n", "a.slice/c.service/memory.max": "1\n",
 		}, 400},
