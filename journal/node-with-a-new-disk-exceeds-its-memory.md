@@ -10,6 +10,7 @@ Date: 2027-01-09. Status: fixed.
 The node took 206 to 226 MiB. A large directory is read more than once, and one that a node holds in an older state is written anew.
 The first attempt read every page for each range, and the state took 21 s to come. With an index of the pages it takes 3.2 s, where it took 3.7.
 
-By reading, two rarer paths still hold a whole directory: giving a state that matches no checkpoint (`View.items`), and `detach`, whose batch must be atomic.
+By reading, one path still holds a whole directory once: `detach`, whose batch must be atomic. It needs a large directory that changed in history
+which the node replays, and yet is the same before and after.
 
 **Test.** The scenario of this name, `TestALargeDirectoryIsGivenTakenAndLoadedInRanges` and `TestATrieThatIsBuiltInPartsIsTheSame`.

@@ -90,7 +90,7 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 		return nil
 	}
 	for _, i := range unmatched {
-		if err := cmp.Or(g.listing(answerListing, i, scanOf(v.items(&dirs[i]))), g.alive()); err != nil {
+		if err := cmp.Or(g.listing(answerListing, i, v.items(&dirs[i], g.alive)), g.alive()); err != nil {
 			return err
 		}
 	}
@@ -160,8 +160,28 @@ func isInOrder(items []dirItem) bool {
 	return true
 }
 
-// items returns those of a directory, or none if they cannot be read.
-func (v *View) items(d *dirRef) (items []dirItem) {
+// items returns those of a directory, or none if they cannot be read. It calls progress after each part of a large one.
+func (v *View) items(d *dirRef, progress func() error) dirScan {
+	first, err := v.itemsAfter(d, nil)
+	if err != nil || len(first) < builtAtOnce {
+		return scanOf(first)
+	}
+	scan := func(visit func(dirItem) error) (err error) {
+		for part := first; len(part) > 0; part, err = v.itemsAfter(d, &part[len(part)-1].tag) {
+			if err := cmp.Or(scanOf(part)(visit), progress()); err != nil {
+				return err
+			}
+		}
+		return err
+	}
+	if scan(func(dirItem) error { return nil }) != nil { // a listing that broke off would spoil the rest of the answer
+		return scanOf(nil)
+	}
+	return scan
+}
+
+// itemsAfter returns up to builtAtOnce of them that follow a tag, or the first ones if that is nil.
+func (v *View) itemsAfter(d *dirRef, after *format.Tag) (items []dirItem, _ error) {
 	var w merkle.Walk
 	dir := v.Files
 	if d.root == registryDir {
@@ -170,21 +190,21 @@ func (v *View) items(d *dirRef) (items []dirItem) {
 	for _, tag := range d.path {
 		leaf := w.Get(dir, tag)
 		if leaf == nil || !leaf.IsDir() {
-			return nil
+			return nil, errNotGiven
 		}
 		dir = leaf.Children()
 	}
 	if dir.Hash() != d.hash {
-		return nil
+		return nil, errNotGiven
 	}
-	w.Range(dir, nil, func(leaf *merkle.Node, value []byte) bool {
-		items = append(items, dirItem{leaf.Tag(), recordOf(leaf, value)})
-		return true
+	w.Range(dir, after, func(leaf *merkle.Node, value []byte) bool {
+		items = append(items, dirItem{leaf.Tag(), recordOf(leaf, value)}.clone())
+		return len(items) < builtAtOnce
 	})
 	if w.Err() != nil {
-		return nil
+		return nil, w.Err()
 	}
-	return items
+	return items, nil
 }
 
 // listing writes the items of the directory at a place in the request, if there are any.

@@ -95,3 +95,30 @@ func TestALargeDirectoryIsGivenTakenAndLoadedInRanges(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeDirectoryIsGivenFromBetweenTwoCheckpoints(t *testing.T) {
+	a := newAging(t)
+	for update := range 9 {
+		var changes []format.Change
+		for i := range 1000 {
+			changes = append(changes, a.write(fmt.Sprint(update, "-", i)))
+		}
+		a.save(fx.Update(a.client.Policy, changes...), 0)
+	}
+	twin := a.Fork(a.Size())
+	defer twin.Close()
+	fx.Must(0, twin.Checkpoint(unpaced))
+	a.save(fx.Update(a.client.Policy, a.write("later")), 0)
+	fx.Must(0, a.Checkpoint(unpaced))
+	dirsFromAnother := giverFunc(func(w io.Writer, r *ledger.Request) error {
+		if r.AsksForDirs() {
+			return a.Give(w, r)
+		}
+		return twin.Give(w, r)
+	})
+	l, leapt, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(twin.Target()), from(dirsFromAnother))
+	defer fx.Must(l, err).Close()
+	if !leapt || !maps.Equal(present(l), present(twin.Ledger)) {
+		t.Errorf("it has other files, or has not leapt (%v)", leapt)
+	}
+}
