@@ -41,7 +41,7 @@ type scannedDir struct {
 
 func (d *scannedDir) isEmpty() bool { return !d.isLarge && len(d.items) == 0 }
 
-// scanDir is readDir for a directory of any size. A scan fails if the layers have been pruned meanwhile.
+// scanDir is readDirUpTo for a directory of any size. A scan fails if the layers have been pruned meanwhile.
 func (l *Ledger) scanDir(dir format.Stamp, size uint64) (dirScan, *scannedDir, error) {
 	small, err := l.readDirUpTo(dir, size, l.rangeBytes())
 	if err != errHugeDir {

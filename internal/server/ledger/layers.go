@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -249,14 +248,10 @@ func (l *Ledger) eachPageSince(dir format.Stamp, since, size uint64, visit func(
 	return err
 }
 
-// readDir returns a directory as it was at the last checkpoint of at most a size.
-func (l *Ledger) readDir(dir format.Stamp, size uint64) (listing, error) {
-	return l.readDirUpTo(dir, size, math.MaxInt)
-}
-
 var errHugeDir = errors.New("the directory is too large to be read at once")
 
-// readDirUpTo is readDir, but fails with errHugeDir if the layers have more than some bytes.
+// readDirUpTo returns a directory as it was at the last checkpoint of at most a size.
+// It fails with errHugeDir if the layers have more than some bytes.
 func (l *Ledger) readDirUpTo(dir format.Stamp, size uint64, room int) (s listing, err error) {
 	var (
 		above []dirItem // of the layers above the full one, newest first
