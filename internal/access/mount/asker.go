@@ -28,6 +28,8 @@ type asker struct {
 	name     alias
 	at       time.Time // is set only for a thread with no number
 	viewedAt string    // the path at which a stale view has shown the node, if one has
+	serial   uint64    // the last before its lookup
+	links    int       // how many names the entry had then
 	refused  bool      // it has been refused the node under another name once
 }
 
@@ -41,7 +43,7 @@ func (n *node) noteAsker(found *finding) {
 		}
 		return a.thread == thread || crowded && a.thread.HasEnded()
 	})
-	a := asker{thread: thread, name: name}
+	a := asker{thread: thread, name: name, serial: found.began, links: n.info.Links}
 	if thread == 0 {
 		a.at = time.Now()
 	}
@@ -54,8 +56,13 @@ func (n *node) noteAsker(found *finding) {
 // hasMisled reports whether a stale view has just led a thread to n by a path that n is now known to have left. The caller holds mu.
 func (n *node) hasMisled(thread kernel.Thread) bool {
 	return thread != 0 && slices.ContainsFunc(n.askers, func(a asker) bool {
-		return a.thread == thread && a.viewedAt != "" && a.viewedAt != n.path()
+		return a.thread == thread && a.viewedAt != "" && a.viewedAt != n.path() && !n.wasMovedHereSince(a.serial)
 	})
+}
+
+// wasMovedHereSince reports whether this mount has renamed n, or a directory above it, after a serial. The caller holds mu.
+func (n *node) wasMovedHereSince(serial uint64) bool {
+	return n != nil && (n.lostName > serial || n.parent.wasMovedHereSince(serial))
 }
 
 // noteUse records that a thread has made a request of n's entry, and so is not between a rename's lookups. The caller holds mu.
@@ -82,7 +89,9 @@ func (n *node) forgetAskersOf(name alias) {
 func (n *node) renamer(found *finding) *asker {
 	for i, a := range n.askers {
 		isRecent := a.thread != 0 || found.asked.Sub(a.at) < hiddenAskTime
-		if a.thread == found.thread && a.name != found.alias && isRecent && !slices.Contains(found.links, a.name) {
+		wereLinks := !n.info.IsDir() && found.leadsTo(n) && found.info.Links < a.links // A rename keeps the count.
+		areLinks := slices.Contains(found.links, a.name)
+		if a.thread == found.thread && a.name != found.alias && isRecent && !wereLinks && !areLinks {
 			return &n.askers[i]
 		}
 	}
