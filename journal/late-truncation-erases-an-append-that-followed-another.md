@@ -6,7 +6,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** An append in a draft that also had a truncation was not counted, so it looked like a rewrite.
 
-**Fix.** Appended bytes are counted in any draft, and a truncation with nothing after it is saved before the first append. That costs one update, and others can see the file empty in between.
-Saving it at the `open` would also work, but would empty the file even if the program then died without writing.
+**Fix.** Appended bytes are counted in any draft. If a draft with only appends after its truncation is overtaken, those go to the end of what the other machine has left (`rebaseEmptiedLog`).
+The first fix saved the truncation before the first append, which [destroyed a good file](rewrite-with-o-append-publishes-an-empty-file.md).
 
 **Test.** The scenario `late-truncation-erases-an-append-that-followed-another`.

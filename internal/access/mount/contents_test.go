@@ -66,6 +66,32 @@ func TestANewFileErasesNothingThatWasPutIntoItsPlace(t *testing.T) {
 	}
 }
 
+func TestALookAtAnEmptiedFileShowsOthersSavesAndChangesNothing(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, c := range map[string]struct{ his, hers, want string }{
+		"idle":        {want: "1;2;"},
+		"she writes":  {hers: "Alice;", want: "Alice;1;2;"},
+		"he rewrites": {his: "Bob", want: "Bob"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			at := "/" + name
+			write(t, a+at, "old;")
+			alice := open(t, a+at, os.O_WRONLY|os.O_TRUNC)
+			check(t, appendTo(b+at, "1;"))
+			wantFile(t, a+at, "1;")
+			check(t, appendTo(b+at, "2;"))
+			wantFile(t, a+at, "1;2;")
+			if c.his != "" {
+				write(t, b+at, c.his)
+			}
+			writeAt(t, alice, c.hers, 0)
+			check(t, alice.Close())
+			wantFile(t, a+at, c.want)
+			wantFile(t, b+at, c.want)
+		})
+	}
+}
+
 // quotaMount returns a directory of a mount that has room for 1,000 bytes.
 func quotaMount(t *testing.T) string {
 	cluster := startCluster(t)

@@ -74,9 +74,10 @@ type cut struct {
 // A yieldedCut is one that a later save has made void, before anything was written after it.
 type yieldedCut struct {
 	cut
-	handles []uint64
-	counted bool // that save was, so whoever locks the file goes on from it
-	wasRead bool // one of the handles has read that save since
+	handles   []uint64
+	counted   bool // that save was, so whoever locks the file goes on from it
+	isPreview bool // only a look at the file has made it void: see preview
+	wasRead   bool // one of the handles has read that save since
 }
 
 // newestOrShown returns the newest version of n's file. If there is none, the one that n shows stands
@@ -127,12 +128,18 @@ func (f *fileSystem) resumeCut(n *node, handle uint64, offset int64) error {
 	if n.draft != nil || offset > y.size || y.wasRead {
 		return errOvertakenDraft
 	}
-	n.yielded = nil
-	n.draft = f.newDraft(n)
-	n.draft.truncate(y.cut)
-	n.noteSize(y.size)
-	n.markPagesStale()
+	f.cutAgain(n)
 	return nil
+}
+
+// cutAgain gives n, which has no draft, one with the truncation that has yielded. The caller holds n's lock and mu.
+func (f *fileSystem) cutAgain(n *node) {
+	n.draft = f.newDraft(n)
+	n.draft.truncate(n.yielded.cut)
+	n.draft.handles = n.yielded.handles
+	n.noteSize(n.draft.size)
+	n.markPagesStale()
+	n.yielded = nil
 }
 
 // mayJoin reports whether a change may go into n's draft. A draft that is merged with a newer version moves all of its
@@ -146,7 +153,7 @@ func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
 	case d.lostItsLock():
 		return d.doomed // Nothing saves that, and a write fails: see continuesDropped.
 	case kind.appends:
-		return n.lastCall != callAwaitsSave && (!d.positioned || d.isRewrite() && !d.isBare())
+		return n.lastCall != callAwaitsSave && (!d.positioned || d.isRewrite() && (d.size == 0 || !d.isBare()))
 	case kind.positioned:
 		return d.positioned || d.isBare() || kind.resizes && kind.size <= d.kept
 	}
@@ -243,6 +250,9 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 			n.redate()
 			return nil
 		}
+		if err := f.dropIfMisfit(ctx, n, &newest); err != nil {
+			return err
+		}
 	}
 	d := n.draft
 	if err := f.catchUp(ctx, n); err != nil {
@@ -252,6 +262,21 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 		return errDropped
 	}
 	return nil
+}
+
+// dropIfMisfit drops an edit that may neither replace a newer version nor be laid over it. The caller holds n's lock.
+func (f *fileSystem) dropIfMisfit(ctx context.Context, n *node, newer *client.Info) error {
+	if n.draft.isRewrite() || f.isBehind(n) {
+		return nil
+	}
+	if fits, err := f.fitsOnto(ctx, n.draft, newer); fits || err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.Logger.Error("unsaved writes were dropped", "path", n.path(), "error", errOvertakenDraft)
+	n.dropFenced()
+	return errDropped
 }
 
 // rebase returns n's draft on top of a newer version, or nil if nothing is left to save. The caller holds n's lock.
@@ -302,6 +327,9 @@ func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*d
 func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *client.File) (*draft, error) {
 	d := n.draft
 	info := newer.Info()
+	if d.isRewrite() && d.size > 0 && d.appendedBytes == d.size && !d.inPlace {
+		return f.rebaseEmptiedLog(ctx, d, newer)
+	}
 	uncut := *d
 	uncut.truncated = false
 	uncut.atLeast = d.size
@@ -332,6 +360,36 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 		return nil, nil
 	}
 	return uncut.layOver(ctx, newer, 0)
+}
+
+// rebaseEmptiedLog is rebaseOvertakenCut for a draft that has only appends after its truncation. Those go to the end.
+func (f *fileSystem) rebaseEmptiedLog(ctx context.Context, d *draft, newer *client.File) (*draft, error) {
+	cutStands, err := f.wasOnlyAppendedTo(ctx, &d.cut.of, newer)
+	rebased := d.blank(newer)
+	rebased.authorship = d.authorship
+	if cutStands {
+		rebased.truncate(d.cut)
+		rebased, err = rebased.keepAppends(ctx, newer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := rebased.copyFrom(ctx, d, client.Extent{End: d.size}, rebased.size); err != nil {
+		rebased.discard()
+		return nil, err
+	}
+	rebased.appendedBytes = d.size
+	return rebased, nil
+}
+
+// fitsOnto reports whether a newer version is still the text that the draft has edited, and not one that has replaced it.
+func (f *fileSystem) fitsOnto(ctx context.Context, d *draft, newer *client.Info) (bool, error) {
+	base := d.base.Info()
+	then, now := saveCountsOf(&base), saveCountsOf(newer)
+	if now.Edits != then.Edits {
+		return newer.Size-base.Size >= int64(now.Appends-then.Appends), nil
+	}
+	return f.client.OpenInfo(*newer).HasPrefix(ctx, d.base)
 }
 
 // wasOnlyAppendedTo reports whether counted appends lead from a version to a newer one.

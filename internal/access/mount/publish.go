@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 // A program puts a file into place by giving it a name, and may do so before its close could tell it of a loss.
@@ -57,7 +58,7 @@ func (f *fileSystem) publishFile(ctx context.Context, n *node, replaces bool) er
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	// A log is whole without its last lines, and moving it aside is how room is made for them.
-	if !replaces && n.appended && !n.isNew && errors.Is(err, client.ErrOverQuota) {
+	if n.appended && !n.isNew && errors.Is(err, client.ErrOverQuota) && (!replaces || n.draft.isRotatedBy(authorOf(ctx).thread)) {
 		err = nil
 	}
 	for id, told := range n.dropped {
@@ -69,6 +70,11 @@ func (f *fileSystem) publishFile(ctx context.Context, n *node, replaces bool) er
 		return errDropped
 	}
 	return err
+}
+
+// isRotatedBy reports whether a thread that renames the draft's file is moving another program's log, and not publishing its own work.
+func (d *draft) isRotatedBy(thread uint32) bool {
+	return d.kept > 0 && !slices.ContainsFunc(kernel.Thread(thread).Lineage(), d.wasWrittenBy) && thread != 0
 }
 
 // loseMapped comes after a mapping's pages were refused. The kernel forgets them, and tells only the next program that
@@ -139,10 +145,16 @@ func (f *fileSystem) keepCopy(n *node, cause error) {
 
 // An orphanedLoss is one whose handle has ended, perhaps before its program heard of it: a close may be that of a
 // process's exit, or a shell's. It is reported once, to the next call on its file that is at least that much at risk.
-type orphanedLoss int
+type orphanedLoss struct {
+	reach lossReach
+	path  string // of its file at that time
+}
+
+// A lossReach says which calls a loss fails.
+type lossReach int
 
 const (
-	failsReplacing orphanedLoss = iota + 1
+	failsReplacing lossReach = iota + 1
 	failsRenaming
 	failsSyncing
 )
@@ -154,7 +166,7 @@ func (f *fileSystem) noteRelease(n *node, id uint64) {
 	case !dropped || told:
 	case !h.closeFailed:
 		f.noteOrphanedLoss(n, failsSyncing)
-	case !h.appends && (h.created || n.info.Size == 0): // It has no whole version to go back to.
+	case h.created && !h.appends || n.info.Size == 0: // It has no whole version to go back to.
 		f.noteOrphanedLoss(n, failsRenaming)
 	default:
 		f.noteOrphanedLoss(n, failsReplacing)
@@ -162,21 +174,24 @@ func (f *fileSystem) noteRelease(n *node, id uint64) {
 }
 
 // noteOrphanedLoss records one of n's file. The caller holds mu.
-func (f *fileSystem) noteOrphanedLoss(n *node, loss orphanedLoss) {
+func (f *fileSystem) noteOrphanedLoss(n *node, reach lossReach) {
 	if file := inode(&n.info); !n.isNew {
-		f.orphanedLosses[file] = max(f.orphanedLosses[file], loss)
+		f.orphanedLosses[file] = orphanedLoss{max(f.orphanedLosses[file].reach, reach), n.path()}
 	}
 }
 
-// reportOrphanedLoss fails if n's file has one for such a call, and takes that as told.
-func (f *fileSystem) reportOrphanedLoss(n *node, call orphanedLoss) error {
+// reportOrphanedLoss fails if n, or a file below it, has one for such a call, and takes that as told.
+func (f *fileSystem) reportOrphanedLoss(n *node, call lossReach) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.orphanedLosses) == 0 || f.orphanedLosses[inode(&n.info)] < call {
-		return nil
+	var err error
+	for file, loss := range f.orphanedLosses {
+		if loss.reach >= call && (file == inode(&n.info) || n.info.IsDir() && isWithin(loss.path, n.path())) {
+			delete(f.orphanedLosses, file)
+			err = errDropped
+		}
 	}
-	delete(f.orphanedLosses, inode(&n.info))
-	return errDropped
+	return err
 }
 
 // forgetOrphanedLoss comes after a program has written n's file anew. The caller holds mu.

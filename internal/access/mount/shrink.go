@@ -25,7 +25,9 @@ type shrinkage struct {
 	// These are guarded by fileSystem.mu.
 	count, shown    int    // how often another version has shortened it, and the kernel has learnt that
 	cuts, cutsShown int    // the same for truncations on this machine
-	cutter          uint64 // the handle of the last of those, or 0
+	cutter          uint32 // the thread of the last of those
+	holds           []inodeHold
+	isHeld          bool
 	answered        int    // the count when the kernel, holding the inode's lock, was last told the size
 	hurryWriter     func() // ends the wait for pages of the write that has locked the inode, or is nil
 	// storing is held from reading a size to the end of the notice that raises the kernel's to it.
@@ -84,24 +86,71 @@ func (f *fileSystem) lowerSizeForReaders(ctx context.Context, n *node) {
 	}
 }
 
-// noteCut records that a request has shortened n. The caller holds n's lock.
-// An open does not lock the inode, so another descriptor's write can return after it, and give the kernel the old size again.
-func (f *fileSystem) noteCut(n *node, handle uint64, byOpen bool) {
+// noteCut records that a thread's request has shortened n. The caller holds n's lock.
+func (f *fileSystem) noteCut(n *node, thread uint32, c cut) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.shrinkage.cuts++
-	n.shrinkage.cutter = handle
-	if byOpen && n.writers > 1 {
+	n.shrinkage.cutter = thread
+	if c.byOpen && n.writers > 1 && !n.shrinkage.isHeld { // see holdInode
 		n.shrinkage.count++
 	}
 }
 
-// noteClose records that all calls through a handle have returned.
-func (f *fileSystem) noteClose(n *node, handle uint64) {
+// noteReturn records that a thread has made a further request, so that any truncation of its own has returned.
+func (f *fileSystem) noteReturn(n *node, thread uint32) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n.shrinkage.cutter == handle && n.writers == 1 {
+	if thread != 0 && n.shrinkage.cutter == thread {
 		n.shrinkage.cutsShown = n.shrinkage.cuts
+	}
+}
+
+// An inodeHold is a wish to work while the kernel has locked an inode for the mount.
+type inodeHold struct{ granted, released chan struct{} }
+
+// holdInode comes before an open empties a file. The kernel does not lock the inode for that, so another descriptor's write
+// could return afterwards, and give it the old size again. The wait has a limit. The caller holds no lock.
+func (f *fileSystem) holdInode(ctx context.Context, n *node) (release func()) {
+	f.mu.Lock()
+	if n.writers == 0 {
+		f.mu.Unlock()
+		return func() {}
+	}
+	hold := inodeHold{granted: make(chan struct{}), released: make(chan struct{})}
+	n.shrinkage.holds = append(n.shrinkage.holds, hold)
+	f.mu.Unlock()
+	waiting, giveUp := context.WithTimeout(ctx, briefWait)
+	go func() {
+		defer giveUp()
+		_ = f.conn.SyncSize(n.id) // If it fails, noteCut finds the inode free.
+	}()
+	select {
+	case <-hold.granted:
+	case <-waiting.Done():
+	}
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		n.shrinkage.holds = deleteItem(n.shrinkage.holds, hold)
+		close(hold.released)
+	}
+}
+
+// grantHolds keeps the inode's lock for those who want it, but not for long, as calls for other files wait. It lets go of mu meanwhile.
+func (f *fileSystem) grantHolds(n *node) {
+	holds := n.shrinkage.holds
+	n.shrinkage.holds = nil
+	for _, hold := range holds {
+		n.shrinkage.isHeld = true
+		close(hold.granted)
+		f.mu.Unlock()
+		select {
+		case <-hold.released:
+		case <-time.After(briefWait):
+		}
+		f.mu.Lock()
+		n.shrinkage.isHeld = false
 	}
 }
 
@@ -134,7 +183,7 @@ func (f *fileSystem) checkPadding(ctx context.Context, n *node, r read, end int6
 	}
 	brief, cancel := context.WithTimeout(ctx, briefWait)
 	defer cancel()
-	for {
+	for wasTooLarge := false; ; wasTooLarge = true {
 		f.mu.Lock()
 		mayRiseAgain := n.shrinkage.answered < n.shrinkage.count && n.shrinkage.shown < n.shrinkage.count // as a write at the old end returns
 		if mayRiseAgain && n.shrinkage.hurryWriter != nil {
@@ -142,10 +191,10 @@ func (f *fileSystem) checkPadding(ctx context.Context, n *node, r read, end int6
 		}
 		f.mu.Unlock()
 		size, err := f.askSize(brief, n)
-		if err != nil && (brief.Err() != nil || f.mayBePadded(n)) {
+		if err != nil && (wasTooLarge || f.mayBePadded(n)) {
 			return syscall.EIO
 		}
-		if err != nil { // The mount's folder is covered. All that is left is to give the truncation time to return.
+		if err != nil { // The mount's folder is covered or locked. All that is left is to give the truncation time to return.
 			size, err = 0, pause(ctx, releaseGrace)
 		}
 		f.mu.Lock()
@@ -224,6 +273,7 @@ func (f *fileSystem) setAttrForSync(id uint64, out *fuse.AttrOut) fuse.Status {
 			return fuse.EIO
 		}
 	}
+	f.grantHolds(n)
 	n.shrinkage.answered = n.shrinkage.count
 	fillAttr(n, &out.Attr)
 	return fuse.OK

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // The kernel keeps a size for each node, which is old if another machine has appended. This
@@ -142,18 +144,36 @@ const maxFormerEnds = 64
 // there, through a descriptor that was open by then, may be meant for the end.
 type formerEnd struct {
 	offset int64
-	serial uint64 // the last number that had been given to a handle
+	taken  client.Extent // by those bytes, of room that a program here had made for its own
+	serial uint64        // the last number that had been given to a handle
 }
 
 // noteGrowth records that n has grown from a size by another machine's append. The caller holds mu.
 func (f *fileSystem) noteGrowth(n *node, from int64) {
-	if n.writers == 0 || n.info.Size <= from || f.isLocked(n) {
+	if n.info.Size > from {
+		f.noteFormerEnd(n, formerEnd{offset: from})
+	}
+}
+
+// noteTakenRoom comes before n's draft is replaced by one on a newer version. If the draft had lengthened
+// the file, appends may now lie where its program means to write. The caller holds n's lock and mu.
+func (f *fileSystem) noteTakenRoom(n *node, rebased *draft) {
+	old, newer := n.draft.base.Info(), rebased.base.Info()
+	taken := client.Extent{Start: old.Size, End: min(rebased.kept, n.draft.size)}
+	if rebased.positioned && !n.draft.mayBeAppends() && taken.Start < taken.End && saveCountsOf(&old).Appends != saveCountsOf(&newer).Appends {
+		f.noteFormerEnd(n, formerEnd{offset: old.Size, taken: taken})
+	}
+}
+
+func (f *fileSystem) noteFormerEnd(n *node, e formerEnd) {
+	if n.writers == 0 || f.isLocked(n) {
 		return
 	}
 	if len(n.formerEnds) == maxFormerEnds {
 		n.formerEnds = slices.Delete(n.formerEnds, 1, 2) // The first is where an idle descriptor stands.
 	}
-	n.formerEnds = append(n.formerEnds, formerEnd{from, f.serial})
+	e.serial = f.serial
+	n.formerEnds = append(n.formerEnds, e)
 }
 
 // noteMovedAppend records that an append has given n a size, and the kernel a smaller one.
@@ -170,7 +190,10 @@ func (f *fileSystem) noteMovedAppend(n *node, size, kernelSize int64) {
 // isAtFormerEnd reports whether a write at an offset may be meant for the end. The caller holds mu.
 func (n *node) isAtFormerEnd(in *fuse.WriteIn) bool {
 	offset := int64(in.Offset)
-	isThere := func(e formerEnd) bool { return e.offset == offset && in.Fh <= e.serial }
+	isThere := func(e formerEnd) bool {
+		overlaps := offset < e.taken.End && e.taken.Start < extentOf(in).End
+		return (e.offset == offset || overlaps) && in.Fh <= e.serial
+	}
 	if offset > n.info.Size {
 		return offset == n.kernelSize.tooLarge
 	}
@@ -261,6 +284,11 @@ func (f *fileSystem) storeLastByte(n *node, resizes int) error {
 	if err == nil && size > 0 {
 		_ = f.conn.Store(n.id, size-1, last) // It fails if the kernel has no such inode.
 	}
+	f.mu.Lock()
+	if size > n.info.Size { // The notice may have undone a truncation.
+		n.shrinkage.count++
+	}
+	f.mu.Unlock()
 	n.shrinkage.announced.Store(0)
 	n.shrinkage.storing.Unlock()
 	if err != nil {

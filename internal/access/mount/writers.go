@@ -171,6 +171,7 @@ func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error 
 		}
 		if kind != ofAttributes {
 			f.restartIfDoomed(n, authorOf(ctx))
+			f.endPreviewFor(n, authorOf(ctx), kind)
 		}
 		if f.mayJoin(n, kind) {
 			return nil

@@ -1,0 +1,145 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// A draft keeps its node at an old version. This file lets a program that looks at the file see other machines'
+// saves all the same, but only where that changes nothing for the draft's writers or for those who have it open.
+
+// settleName is settle for the file that a name last led to. It waits for no save that it does not need.
+func (f *fileSystem) settleName(ctx context.Context, dir *node, name string) error {
+	f.mu.Lock()
+	var unsettled []*node
+	if n := dir.children[name]; n != nil {
+		unsettled = slices.DeleteFunc(f.siblings(n), func(s *node) bool { return !s.appendsStuck })
+		if n.appended || n.passedBy != nil {
+			unsettled = append(unsettled, n)
+		}
+	}
+	f.mu.Unlock()
+	for _, n := range unsettled {
+		if err := f.settle(ctx, n); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// settle comes before a file is looked at. A failure to save is for the writer to hear of. The caller holds no lock.
+func (f *fileSystem) settle(ctx context.Context, n *node) error {
+	var hasAppends bool
+	err := n.with(ctx, func() error { // A write may still be making its draft.
+		f.mu.Lock()
+		d, newer, refused := n.draft, n.passedBy, n.refused
+		hasAppends = n.appended && !refused
+		n.passedBy = nil
+		f.mu.Unlock()
+		if d == nil || newer == nil || refused || hasAppends || d.lostItsLock() {
+			return nil
+		}
+		return f.showNewer(ctx, n, newer)
+	})
+	if hasAppends && f.flushAppends(ctx, n) != nil && ctx.Err() == nil {
+		f.setAppendsAside(n)
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// showNewer moves n's draft onto a newer version if that does no harm. The caller holds n's lock.
+func (f *fileSystem) showNewer(ctx context.Context, n *node, newer *client.Info) error {
+	d := n.draft
+	if d.previewOf != nil || d.isRewrite() && d.size == 0 && d.isCutOvertaken(newer) {
+		return f.preview(ctx, n)
+	}
+	f.mu.Lock()
+	isAppenders := !slices.ContainsFunc(d.handles, func(id uint64) bool { return !f.handles[id].appends })
+	f.mu.Unlock()
+	keepsItsPlaces := !d.truncated && !d.mayBeAppends() && !d.overwritesAppends(newer)
+	if (keepsItsPlaces || d.isBare() && isAppenders && d.kept == d.base.Info().Size) && f.extends(ctx, f.client.OpenInfo(*newer), d.base.Info()) {
+		return f.catchUp(ctx, n)
+	}
+	return nil
+}
+
+// preview has n show what would become of a draft that has only emptied it, were that saved now. The caller holds n's lock.
+func (f *fileSystem) preview(ctx context.Context, n *node) error {
+	c := cmp.Or(n.draft.previewOf, new(n.draft.cut))
+	if err := f.catchUp(ctx, n); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n.yielded != nil {
+		n.yielded.isPreview = true
+	} else if n.draft != nil {
+		n.draft.previewOf = c
+	}
+	return nil
+}
+
+// endPreview makes n's draft the bare truncation again, if it is a preview of one.
+// The caller holds n's lock, and calls showDraftSize before it lets go.
+func (f *fileSystem) endPreview(n *node) {
+	if d := n.draft; d != nil && d.previewOf != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		d.truncate(*d.previewOf)
+		d.previewOf = nil
+		n.formerEnds = nil
+	}
+}
+
+// endPreviewFor comes before a change. The program that has emptied n goes on as if nobody
+// had looked, and any other from what it was shown. The caller holds n's lock.
+func (f *fileSystem) endPreviewFor(n *node, by author, kind changeKind) {
+	f.mu.Lock()
+	d, y := n.draft, n.yielded
+	if y != nil && y.isPreview && !y.wasRead && d == nil && kind.positioned && slices.Contains(y.handles, by.handle) {
+		f.cutAgain(n)
+	}
+	f.mu.Unlock()
+	if d != nil && d.previewOf != nil {
+		if kind.positioned && slices.Contains(d.handles, by.handle) {
+			f.endPreview(n)
+		}
+		d.previewOf = nil
+	}
+	f.showDraftSize(n)
+}
+
+// showDraftSize has n take the size of a draft that has been cut behind the kernel's back. The caller holds n's lock.
+func (f *fileSystem) showDraftSize(n *node) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if d := n.draft; d != nil && d.size < n.info.Size {
+		n.noteSize(d.size)
+		n.info.Size = d.size
+		n.markPagesStale()
+		go f.dropStalePages(n)
+	}
+}
+
+// noteVersion records what a read has found of a file that has a draft. The caller holds mu.
+func (n *node) noteVersion(found *client.Info) {
+	if n.draft != nil && found.Tree != n.draft.base.Info().Tree {
+		n.passedBy = new(*found)
+	}
+}
+
+// setAppendsAside keeps appends that could not be saved from programs that look their file up from now on,
+// which can thus read and shorten it. The appends go to its end once they can be saved.
+func (f *fileSystem) setAppendsAside(n *node) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n.appended && !n.isNew {
+		n.appendsStuck = true
+		n.detach()
+	}
+}
