@@ -10,7 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
@@ -18,15 +19,17 @@ import (
 
 // A lock ends with its mount, but its holder is not told, and may go on through the next mount or a command. So each lock
 // has a file in the home before it is granted. Whoever holds the home later takes such a lock as lost, and saves nothing
-// while a program has its file open on the mount that has ended. Nothing is synced, as no holder outlives a power cut.
+// while a program has its file open on the mount that has ended. If the holder is out of sight, any use of that mount counts.
+// Nothing is synced, as no holder outlives a power cut.
 // See journal/a-holder-outlived-its-mount.md.
 
 const holdersDir = "holders"
 
 // A holding describes a lock to later processes. It is stored as JSON.
 type holding struct {
-	Folder         uint64 // the inode number of holdersDir, which a copy of the home does not share
+	Folder         uint64 // the identity of holdersDir
 	Mount          kernel.Process
+	Sight          kernel.Sight // of Mount
 	Taker          kernel.Process
 	File           kernel.FileID
 	Path           string
@@ -36,10 +39,11 @@ type holding struct {
 	holder uint32 // the process that was last found to have File open
 }
 
-func inodeAt(name string) uint64 {
-	var info syscall.Stat_t
-	_ = syscall.Stat(name, &info) // Nothing in a folder can be used if this fails.
-	return info.Ino
+// identityOf returns a number that no copy of a file or folder shares. A copy may get its inode number, but is born later.
+func identityOf(name string) uint64 {
+	var info unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, name, 0, unix.STATX_INO|unix.STATX_BTIME, &info) // It cannot be used either if this fails.
+	return info.Ino ^ uint64(info.Btime.Sec)<<32 ^ uint64(info.Btime.Nsec)
 }
 
 // holdingOf returns the name of l's file in the home.
@@ -53,7 +57,7 @@ func (f *fileSystem) storeHolding(l *fileLock, through handle) error {
 	l.storing.Lock()
 	defer l.storing.Unlock()
 	f.mu.Lock()
-	h := holding{Mount: kernel.Self(), File: f.conn.FileID(l.node.inode()), Path: l.node.path()}
+	h := holding{Mount: kernel.Self(), Sight: kernel.OwnSight(), File: f.conn.FileID(l.node.inode()), Path: l.node.path()}
 	taker, local := l.pid, l.local
 	f.mu.Unlock()
 	if l.stored || local || f.TempDir == "" {
@@ -63,7 +67,7 @@ func (f *fileSystem) storeHolding(l *fileLock, through handle) error {
 	if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
 		return client.LocalError(err)
 	}
-	h.Folder, h.Taker = inodeAt(filepath.Dir(name)), kernel.FindProcess(taker)
+	h.Folder, h.Taker = identityOf(filepath.Dir(name)), kernel.FindProcess(taker)
 	h.Opening = kernel.Opening{Mode: through.accessMode, At: through.openedAt, By: kernel.Thread(through.opener).Process()}
 	data, _ := json.Marshal(h) // It has only numbers and a string.
 	if err := os.WriteFile(name, data, 0o600); err != nil {
@@ -105,7 +109,7 @@ func loadEarlierLocks(home string) *earlierLocks {
 		if err != nil {
 			continue
 		}
-		if json.Unmarshal(data, h) != nil || h.Folder != inodeAt(dir) {
+		if json.Unmarshal(data, h) != nil || h.Folder != identityOf(dir) {
 			_ = os.Remove(h.stored) // It was never granted, or was another device's. If it stays, it is left out again.
 			continue
 		}
@@ -118,11 +122,26 @@ func loadEarlierLocks(home string) *earlierLocks {
 // isHeld reports whether a program may still take h for its own.
 func (h *holding) isHeld() bool {
 	search := kernel.Search{File: h.File, Opening: h.Opening, MayBeServed: h.Mount.IsRunning()}
+	if _, err := os.Stat(h.stored); os.IsNotExist(err) || h.Sight.Boot != kernel.OwnSight().Boot {
+		return false
+	}
+	if isHidden := h.Taker.ID == 0; isHidden || h.Sight != kernel.OwnSight() {
+		h.holder = 0
+		inUse, known := search.IsMountInUse()
+		return inUse || !known && isHidden
+	}
 	if open, known := search.IsOpenIn(h.holder); open || !known && h.holder == h.Taker.ID && h.Taker.IsRunning() {
 		return true
 	}
 	h.holder = search.FindOpener()
 	return h.holder != 0
+}
+
+func (h *holding) describe() string {
+	if h.holder == 0 {
+		return fmt.Sprintf("the lock on %q from an earlier mount (its holder is out of sight: if that has ended, remove %s)", h.Path, h.stored)
+	}
+	return fmt.Sprintf("the lock of process %d on %q from an earlier mount", h.holder, h.Path)
 }
 
 // describe names for a person those that are still held.
@@ -134,7 +153,7 @@ func (e *earlierLocks) describe() (held []string) {
 			_ = os.Remove(h.stored) // At worst the next process looks again.
 			return true
 		}
-		held = appendNew(held, fmt.Sprintf("the lock of process %d on %q from an earlier mount", h.holder, h.Path))
+		held = appendNew(held, h.describe())
 		return false
 	})
 	return held
