@@ -575,3 +575,191 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [an-overtaken-rewrite-is-ordered-first](an-overtaken-rewrite-is-ordered-first.md): superseded, since it could lose a write.
 - [a-write-follows-the-last-lock](a-write-follows-the-last-lock.md): superseded with it.
 - [an-open-took-itself-for-a-reader](an-open-took-itself-for-a-reader.md): why a write for the end failed by chance.
+
+## Since c5aac43
+
+### Reviews, tests and costs
+
+- [A heap that seemed to grow with the number of jobs](a-heap-that-seemed-to-grow-with-jobs.md)
+- [What the fixes after c5aac43 cost](what-the-fixes-after-c5aac43-cost.md)
+
+### Bugs that are open, wholly or in part
+
+- [A claim refuses the present root key](a-claim-refused-the-present-root-key.md)
+- [A lost lock drops a bystander's writes](a-lost-lock-drops-a-bystanders-writes.md)
+- [A new device cannot claim office after a restore](a-new-device-cannot-claim-after-a-restore.md)
+- [A removed node's key can raise lasting alarms](a-removed-nodes-key-raises-alarms.md)
+- [A large pool that starts slowly is refused](a-slowly-starting-pool-is-refused.md)
+- [A watch keeps its home from being mounted](a-watch-keeps-its-home-from-being-mounted.md)
+- [An unattended job's note need not prove its fork](an-unattended-jobs-note.md)
+- [Dead devices' pins pile up](dead-devices-pins-pile-up.md)
+- [A lock on a directory excludes no other machine](directory-locks-reach-no-mount.md)
+- [Lost cold history spoils earlier states](lost-cold-history-spoils-earlier-states.md)
+- [Resume without vouches stops at lost history](resume-without-vouches-stops-at-lost-history.md)
+- [Any signal failed a call from outside the mount's PID namespace](signals-of-callers-out-of-sight.md)
+- [Two demands on open files are open again](two-demands-on-open-files-are-open-again.md)
+- [Two lines of root keys cannot be joined](two-lines-of-root-keys-cannot-be-joined.md)
+- [Two old disks outvoted a silent voter](two-old-disks-outvoted-a-silent-voter.md)
+
+### Bugs that are fixed
+
+- [A backup with holes exited with 0](a-backup-with-holes-exited-with-0.md)
+- [A bad sector stopped a node for good](a-bad-sector-stopped-a-node-for-good.md)
+- [A block in chunks counted as altered](a-block-in-chunks-counted-as-altered.md)
+- [A cache saved under a lost lock](a-cache-saved-under-a-lost-lock.md)
+- [A later call overtook an interrupted removal](a-call-overtook-an-interrupted-one.md)
+- [A close waited for as long as the home was full](a-close-waited-for-room-in-the-home.md)
+- [A restart of the mount uncovered a private file in silence](a-cover-ended-with-its-mount.md)
+- [A deferred append was not saved after another machine had appended](a-deferred-append-was-overtaken.md)
+- [Racing renames failed calls on a lone write-back mount](a-deferred-file-had-two-nodes.md)
+- [A deferred removal overtook a lost copy](a-deferred-removal-overtook-a-lost-copy.md)
+- [A descriptor went on showing a deferred save that was refused](a-descriptor-showed-a-refused-deferred-save.md)
+- [A disk without membership was ready too soon](a-disk-without-membership-was-ready-too-soon.md)
+- [A draining leader ordered nothing](a-draining-leader-ordered-nothing.md)
+- [A dry run promised a refused deletion](a-dry-run-promised-a-refused-deletion.md)
+- [A former reader kept his lock for ever](a-former-reader-kept-his-lock.md)
+- [A full disk kept other nodes from draining](a-full-disk-kept-other-nodes-from-draining.md)
+- [A healthy node said "no space left"](a-healthy-node-said-no-space-left.md)
+- [A lock's holder outlived its mount](a-holder-outlived-its-mount.md)
+- [A hung disk left blocks short of copies](a-hung-disk-left-blocks-short-of-copies.md)
+- [A killed backup spoilt the last good one](a-killed-backup-spoilt-the-last-good-one.md)
+- [A large layer had to fit in one batch](a-large-layer-had-to-fit-in-one-batch.md)
+- [A late rename replaced a newer save](a-late-rename-replaced-a-newer-save.md)
+- [A lease answered before an update was settled](a-lease-answered-before-an-update-was-settled.md)
+- [A long read never learnt of new nodes](a-long-read-never-learnt-of-new-nodes.md)
+- [A loss of deferred changes was forgotten after a kill](a-loss-ended-with-its-mount.md)
+- [A mistyped move locked everybody out](a-mistyped-move-locked-everybody-out.md)
+- [An open new file vanished when another machine moved its directory](a-new-file-vanished-from-a-moved-directory.md)
+- [A newer root key opened no directory](a-newer-root-key-opened-no-directory.md)
+- [A node ignored `MemoryHigh=`](a-node-ignored-memory-high.md)
+- [A node that missed a move never caught up](a-node-that-missed-a-move-never-caught-up.md)
+- [A panic in a request was answered with EIO, and left no trace](a-panic-was-answered-with-eio.md)
+- [A protection hid its neighbours](a-protection-hid-its-neighbours.md)
+- [A purge and missing indexes](a-purge-and-missing-indexes.md)
+- [A purge missed versions, or gave up](a-purge-missed-versions.md)
+- [A purge raced with saves](a-purge-raced-with-saves.md)
+- [A recovery key had no passphrase](a-recovery-key-had-no-passphrase.md)
+- [A refused claim spoilt its home](a-refused-claim-spoilt-its-home.md)
+- [A removed file gave ESTALE once its directory was private](a-removal-was-not-found-under-new-keys.md)
+- [After a kill, write-back guessed whether its last batch had applied](a-replay-guessed-whether-a-batch-applied.md)
+- [A restore filled a small disk](a-restore-filled-a-small-disk.md)
+- [A rotten epoch stopped a restore](a-rotten-epoch-stopped-a-restore.md)
+- [A scratch rule made a linked file unwritable](a-scratch-rule-made-a-linked-file-unwritable.md)
+- [A stale view chose the file that was changed or locked](a-stale-view-chose-files.md)
+- [A timed-out wait counted as an answer](a-timed-out-wait-counted-as-an-answer.md)
+- [A transfer deleted before it had copied](a-transfer-deleted-before-it-had-copied.md)
+- [A transfer overwrote a newer file](a-transfer-overwrote-a-newer-file.md)
+- [A versioned bucket kept purged blocks](a-versioned-bucket-kept-purged-blocks.md)
+- [A voter with another history was elected](a-voter-with-another-history-was-elected.md)
+- [A zone got two of four votes](a-zone-got-two-of-four-votes.md)
+- [A zone on old disks served its old history](a-zone-on-old-disks-served-its-old-history.md)
+- [An earlier refusal went unsaid](an-earlier-refusal-went-unsaid.md)
+- [An emptied object counted as whole](an-emptied-object-counted-as-whole.md)
+- [An empty epoch meant the present](an-empty-epoch-meant-the-present.md)
+- [An ended token looked like an outage](an-ended-token-looked-like-an-outage.md)
+- [An expired vouch hung every start](an-expired-vouch-hung-every-start.md)
+- [An idle mount lost its cluster](an-idle-mount-lost-its-cluster.md)
+- [Another machine's append landed inside one writev](anothers-append-lands-inside-one-writev.md)
+- [An append after fallocate erased another machine's](append-after-fallocate-erases-anothers-append.md)
+- [An append's timer saved half a rewrite](appends-timer-saves-half-a-rewrite.md)
+- [Extended attributes were lost, or shown out of order](attributes-were-saved-as-a-set.md)
+- [A pause of the servers failed a Bazel build](bazel-fails-after-a-pause-of-the-servers.md)
+- [The cache missed a blob that it had just stored](cache-misses-a-blob-that-was-stored-again.md)
+- [The manual put `cache serve` on a fixed port](cache-serve-on-a-fixed-port.md)
+- [A close confirmed a mapping whose pages were refused](close-confirms-a-mapping-whose-pages-were-refused.md)
+- [Collection ended with the last scratch rule](collection-ended-with-the-last-scratch-rule.md)
+- [A container's cover went unless root ran the mount on the host](covers-are-read-from-proc.md)
+- [A directory's rename published a dropped file](directory-rename-publishes-a-dropped-file.md)
+- [Du merged two names](du-merged-two-names.md)
+- [An edit was laid over an unrelated rewrite](edit-is-laid-over-an-unrelated-rewrite.md)
+- [Ended tokens kept a user from making any](ended-tokens-keep-a-user-from-making-any.md)
+- [An fchmod created a dropped file, empty](fchmod-creates-a-dropped-file-empty.md)
+- [A follower read an append that was refused](follower-reads-an-append-that-was-refused.md)
+- [Founders on empty disks began a second history](founders-on-empty-disks-began-a-second-history.md)
+- [An ftruncate zeroed another machine's append](ftruncate-zeroes-anothers-append.md)
+- [Get left a directory read-only](get-left-a-directory-read-only.md)
+- [Get took a file for a FIFO](get-took-a-file-for-a-fifo.md)
+- [Get worked in another directory](get-worked-in-another-directory.md)
+- [A forked `go build` under a countersigned token succeeded, and so did its retry](go-build-succeeds-on-a-fork-under-a-countersigned-token.md)
+- [`cache go` published a damaged output](go-cache-publishes-a-damaged-output.md)
+- [Guessing why a block is absent](guessing-why-a-block-is-absent.md)
+- [A job that came back never learned of its applied save](job-back-from-an-outage-blames-a-node-for-its-applied-save.md)
+- [A job could not wait for a lock](job-cannot-wait-for-a-lock.md)
+- [A job lost all its directories with its token's first](job-loses-all-directories-with-its-tokens-first.md)
+- [A job that was paused during a `rekey` was told to make a new token](job-paused-during-a-rekey-is-told-to-make-a-new-token.md)
+- [A job read files that were removed before its token was made](job-reads-a-file-that-was-removed-before-its-token.md)
+- [A job removed one of its token's directories](job-removes-one-of-its-tokens-directories.md)
+- [Jobs worked where their token's maker no longer could](job-works-where-its-maker-is-shut-out.md)
+- [Tokens got no new keys after an interrupted change, or once their maker read again](jobs-get-no-keys-after-an-interrupted-revocation.md)
+- [A job's `log` failed once its directory had got its readers again](jobs-log-fails-once-its-directory-got-its-readers-again.md)
+- [A job's `restore` erased its directory's extended attributes](jobs-restore-erases-its-directorys-attributes.md)
+- [A job's mount with `--stale` or `--at` was refused its own directory](jobs-stale-mount-is-refused-its-own-directory.md)
+- [A job's `watch` printed `/?/?/name`, or ended at a rename](jobs-watch-cannot-spell-its-own-directory.md)
+- [A late close moved a file's times backwards](late-close-moves-times-backwards.md)
+- [A late truncation erased an append that followed another](late-truncation-erases-an-append-that-followed-another.md)
+- [After a `resume`, listeners missed forked jobs](listener-misses-jobs-that-are-kept-before-a-resume.md)
+- [A log at its quota could not be rotated](log-at-its-quota-cannot-be-rotated.md)
+- [`log` of a job's file said TAMPERING once its save was cold](log-of-a-jobs-file-in-cold-history-says-tampering.md)
+- [Lost history stopped saving again](lost-history-stopped-saving-again.md)
+- [A mapped write under a lost lock failed no call](mapped-write-under-a-lost-lock-fails-no-call.md)
+- [Mapped writes after close were dropped](mapped-writes-after-close-are-dropped.md)
+- [A new file overwrote what was renamed into its place](new-file-overwrites-what-was-renamed-into-place.md)
+- [A node with a new disk exceeded its memory](node-with-a-new-disk-exceeds-its-memory.md)
+- [One conflict in a replay dropped other directories' changes](one-conflict-dropped-other-directories.md)
+- [One entry ended a transfer](one-entry-ended-a-transfer.md)
+- [One entry stopped a whole restore](one-entry-stopped-a-restore.md)
+- [Only its maker's client held a token to a year](only-its-maker-held-a-token-to-a-year.md)
+- [One refused upload evicted a whole cache](other-files-empty-the-build-cache.md)
+- [An overload with short deadlines confirmed no save](overload-with-short-deadlines-confirms-no-save.md)
+- [A presized rewrite was mixed with another version](presized-rewrite-is-mixed-with-anothers-version.md)
+- [Put deleted the original of a lost copy](put-deleted-the-original-of-a-lost-copy.md)
+- [A read of a shortened file failed while servers paused](read-of-a-shortened-file-fails-while-servers-pause.md)
+- [A reader beside a logger got two versions](reader-beside-a-logger-gets-two-versions.md)
+- [A reader beside an editor got two versions](reader-beside-an-editor-gets-two-versions.md)
+- [A reader got EIO when an appended log was rewritten](reader-gets-eio-when-an-appended-log-is-rewritten.md)
+- [A reader got zeros when an appended log was rewritten](reader-gets-zeros-when-an-appended-log-is-rewritten.md)
+- [A reader got zeros while a log was truncated](reader-gets-zeros-while-a-log-is-truncated.md)
+- [Recover accepted an open directory](recover-accepted-an-open-directory.md)
+- [A refused new file replaced a later save](refused-new-file-replaces-a-later-save.md)
+- [`rekey` ended a token with over 48 zones](rekey-ends-a-token-with-many-private-directories.md)
+- [A rename after a child's close published an empty file](rename-after-a-childs-close-publishes-an-empty-file.md)
+- [A rename put dropped writes into place](rename-puts-dropped-writes-into-place.md)
+- [A restore removed too early, or too late](restore-and-quotas.md)
+- [Restore deleted scratch files](restore-deleted-scratch-files.md)
+- [Restore left hard links parted](restore-left-hard-links-parted.md)
+- [Restore opened up a closed parent](restore-opened-up-a-parent.md)
+- [Resume advised new root keys](resume-advised-new-root-keys.md)
+- [Resume did not carry over a change of office](resume-did-not-carry-over-a-change-of-office.md)
+- [Resume knew nothing of scratch rules](resume-knew-nothing-of-scratch-rules.md)
+- [Resume made a rule too long](resume-made-a-rule-too-long.md)
+- [Resume waited for nodes that a rebuild had left out](resume-waited-for-nodes-that-a-rebuild-had-left-out.md)
+- [A rewrite beside an append failed with ESTALE](rewrite-beside-an-append-fails-with-estale.md)
+- [A rewrite with O_APPEND published an empty file](rewrite-with-o-append-publishes-an-empty-file.md)
+- [Saving again brought back a purged secret](saving-again-brought-back-a-purged-secret.md)
+- [Saving again emptied a file](saving-again-emptied-a-file.md)
+- [Saving again left a closed directory open](saving-again-left-a-closed-directory-open.md)
+- [Saving again removed the wrong file](saving-again-removed-the-wrong-file.md)
+- [Saving again waited for a dead node](saving-again-waited-for-a-dead-node.md)
+- [Slow commits kept devices from their keys](slow-commits-kept-devices-from-their-keys.md)
+- [A slow disk took a node far past its memory](slow-disk-takes-a-node-far-past-its-memory.md)
+- [Slow nodes drowned in handshakes after a pause](slow-nodes-drown-in-handshakes-after-a-pause.md)
+- [A stat failed a rewrite beside another machine's append](stat-fails-a-rewrite-beside-anothers-append.md)
+- [Stat hid the special bits](stat-hid-the-special-bits.md)
+- [A preallocated write erased an append](stat-lets-a-preallocated-write-erase-an-append.md)
+- [Status counted a voter that could not write](status-counted-a-voter-that-could-not-write.md)
+- [The past was lost with a protection](the-past-was-lost-with-a-protection.md)
+- [A token for one directory held the keys of the whole tree](token-opened-the-whole-tree.md)
+- [`--ttl 90m` was refused](token-refuses-the-ttl-that-it-suggests.md)
+- [A truncation by path undid locked writes](truncate-by-path-undoes-locked-writes.md)
+- [Two machines both won one rename](two-machines-won-one-rename.md)
+- [Two rebuilds both served after they met](two-rebuilds-both-served-after-they-met.md)
+- [Two rewrites ended up joined](two-rewrites-end-up-joined.md)
+- [An unconfirmed job that was stopped said only "interrupted"](unconfirmed-job-that-is-stopped-says-only-interrupted.md)
+- [An unconfirmed job's `cache serve --stale` served on](unconfirmed-jobs-stale-cache-serves-on.md)
+- [An unlock did not save a child's file](unlock-does-not-save-a-childs-file.md)
+- [An unsaved truncation hid another machine's saves](unsaved-truncation-hides-anothers-saves.md)
+- [A watch missed a write through a link into a new directory](watch-misses-a-linked-write-in-a-new-directory.md)
+- [A watch missed all that happened while a parent was moved aside](watch-misses-all-while-a-parent-is-moved-aside.md)
+- [A watch reported one mkdir twice](watch-reports-one-mkdir-twice.md)
+- [A write with RWF_NOAPPEND landed elsewhere](write-with-noappend-lands-elsewhere.md)
+- [A truncation that had yielded came back](yielded-truncation-returns-and-zeroes-the-file.md)

@@ -1,0 +1,27 @@
+# What the fixes after c5aac43 cost
+
+Date: 2027-01-09. Status: current.
+
+Several fixes lie on the path of every read or save: apply looks at the barred roots, each `Info` has its tags, admission reads the deadline, a journal record is longer,
+and the mount keeps more for each lookup and write. They were timed together, and not one by one.
+
+c5aac43 and dd3982f took turns, four times, on a 32-core AMD EPYC that ran nothing else. Each cell has all four runs.
+
+    forkguard dev load --generate peak --scale 0.25 --duration 10s --users 200 --files 20000 --max-gb 0.3 --quick-check --seed 9601
+
+For the mount, on three local nodes, `tar -x` wrote Go's `src/net` and `src/crypto` (1,719 entries) and `sync` followed. `tar -c` then read them.
+
+| | c5aac43 | dd3982f |
+| --- | --- | --- |
+| read, median (ms) | 4.12, 3.79, 3.79, 3.91 | 3.90, 3.90, 3.81, 3.83 |
+| read, p99 | 9.42, 7.46, 7.54, 9.00 | 7.61, 7.68, 7.66, 7.63 |
+| save, median | 8.21, 7.58, 7.36, 7.58 | 7.68, 7.74, 7.30, 7.37 |
+| save, p99 | 15.0, 13.2, 12.4, 15.0 | 12.5, 12.6, 12.2, 12.3 |
+| mount, write (s) | 10.4, 10.6, 9.4, 10.6 | 10.8, 11.2, 11.0, 11.6 |
+| mount, read | 0.90, 0.97, 0.94, 0.94 | 1.04, 1.12, 1.09, 1.02 |
+| `--writeback --stale 1s`, write | 2.45, 2.38, 2.16, 2.34 | 2.44, 2.37, 2.21, 2.54 |
+| `--writeback --stale 1s`, read | 1.03, 1.02, 0.97, 1.00 | 0.92, 0.93, 0.92, 1.05 |
+
+The default mount writes about 5% slower and reads about 14% slower. The other ranges overlap.
+
+**Not measured:** `--stale` from afar where a writer keeps it from a lease. Each file then costs a round trip that it did not before, which is likely the largest cost of all.
