@@ -1,6 +1,6 @@
 # The manual put `cache serve` on a fixed port
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: open for a port that the user fixes.
 
 **Found by** a review of the manual. Another local account could take port 9090 first. The server then failed in the background, and builds got that account's outputs.
 
