@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -170,6 +171,18 @@ var errNotAdministrator = because(ErrPermission, "only an administrator can do t
 
 // amend is editAsAdmin for any device. One that is no administrator's must bear a charter.
 func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft) error) error {
+	err := c.amendPastRivals(ctx, op, subject, edit)
+	if errors.Is(err, ErrNoAnswer) { // FinishKeyChange learns the outcome later
+		return err
+	}
+	if err := c.withdrawOffers(ctx); err != nil {
+		c.log.Warn(`keys were sent for somebody who has not become a reader: an administrator should run "forkguard rekey"`, "error", err)
+	}
+	return err
+}
+
+func (c *Client) amendPastRivals(ctx context.Context, op, subject string, edit func(*draft) error) error {
+	defer c.keys.offers.hold()()
 	for {
 		status, err := c.tryAmend(ctx, edit)
 		switch {
@@ -213,6 +226,9 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 		revokes = err == nil && takesAccess(draft.Edits, p)
 		if err == nil && (revokes || mayOweTokenKeys(draft.Edits, p)) {
 			err = debt.begin()
+		}
+		if err == nil {
+			err = c.keys.offers.record(p, draft)
 		}
 		return draft, err
 	})

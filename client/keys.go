@@ -28,6 +28,7 @@ type keyring struct {
 	grantsPerRequest int
 	editsPerPart     int
 	debt             keyDebt
+	offers           offerBook
 
 	mu           sync.Mutex
 	zones        map[format.RuleID]*secret.Zone
@@ -47,7 +48,7 @@ func mayRead(p *state.Policy, zone *format.Rule, d *format.Device) bool {
 func newKeyring(dir home.Dir, d *device.Device, key format.PrivateKey) *keyring {
 	return &keyring{
 		home: dir, device: d, identity: secret.NewIdentity(key), grantsPerRequest: grantsPerRequest, editsPerPart: editsPerPart,
-		fetching: make(chan struct{}, 1), zones: map[format.RuleID]*secret.Zone{},
+		fetching: make(chan struct{}, 1), zones: map[format.RuleID]*secret.Zone{}, offers: offerBook{home: dir},
 	}
 }
 

@@ -114,7 +114,11 @@ func (n *debtNote) end() {
 
 // FinishKeyChange gives tokens the keys that a change of the policy by this device still owes them, because it
 // was interrupted. If nothing is owed, it asks no server. Each later change of the policy does that too.
+// It also replaces the keys if such a change sent some for a new reader, and then failed.
 func (c *Client) FinishKeyChange(ctx context.Context) error {
+	if err := c.withdrawOffers(ctx); err != nil {
+		return fail("replace", "keys", err)
+	}
 	debt := &c.keys.debt
 	debt.mu.Lock()
 	isOwed, ended := c.keys.home.OwesTokenKeys(), debt.ended

@@ -67,7 +67,7 @@ func (a *app) finishingKeyChange(do job) job {
 			return err
 		}
 		if err := c.FinishKeyChange(ctx); err != nil {
-			a.say("forkguard: warning: some tokens lack their keys, until an administrator runs 'forkguard rekey': %v", err)
+			a.say("forkguard: warning: a change of keys is unfinished, until an administrator runs 'forkguard rekey': %v", err)
 		}
 		return nil
 	}
