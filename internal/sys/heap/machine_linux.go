@@ -30,16 +30,18 @@ func groupLimit(root fs.FS) int {
 	for line := range strings.Lines(string(groups)) {
 		_, rest, _ := strings.Cut(strings.TrimSuffix(line, "\n"), ":")
 		controllers, group, _ := strings.Cut(rest, ":")
-		mount, file := "sys/fs/cgroup", "memory.max"
-		if slices.Contains(strings.Split(controllers, ","), "memory") { // version 1
-			mount, file = "sys/fs/cgroup/memory", "memory.limit_in_bytes"
+		mount, files := "sys/fs/cgroup", []string{"memory.max", "memory.high"} // above the second, a group crawls
+		if slices.Contains(strings.Split(controllers, ","), "memory") {        // version 1
+			mount, files = "sys/fs/cgroup/memory", []string{"memory.limit_in_bytes"}
 		} else if controllers != "" {
 			continue
 		}
 		for group = path.Join("/", group); ; group = path.Dir(group) {
-			text, _ := fs.ReadFile(root, path.Join(mount, group, file))
-			if bytes, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil && bytes > 0 {
-				limit = min(limit, bytes)
+			for _, file := range files {
+				text, _ := fs.ReadFile(root, path.Join(mount, group, file))
+				if bytes, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil && bytes > 0 {
+					limit = min(limit, bytes)
+				}
 			}
 			if group == "/" {
 				break

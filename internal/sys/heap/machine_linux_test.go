@@ -17,6 +17,9 @@ func TestTheLimitOfEveryKindOfControlGroupIsFound(t *testing.T) {
 		"its slice": {"0::/a.slice/b.service\n", map[string]string{
 			"a.slice/memory.max": "400\n", "a.slice/b.service/memory.max": "max\n", "a.slice/c.service/memory.max": "1\n",
 		}, 400},
+		"a throttle": {"0::/a\n", map[string]string{
+			"a/memory.high": "450\n", "a/memory.max": "500\n", "memory.high": "max\n",
+		}, 450},
 		"version 1": {"5:cpu:/x\n4:memory:/a/b\n0::/\n", map[string]string{
 			"memory/a/b/memory.limit_in_bytes": "300\n", "memory/memory.limit_in_bytes": "9223372036854771712\n",
 		}, 300},

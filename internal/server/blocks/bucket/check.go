@@ -61,6 +61,10 @@ func (b *Bucket) KeepsDeleted(ctx context.Context) bool {
 	return err != nil || !slices.ContainsFunc(rules.Rules, func(r lifecycle.Rule) bool {
 		prefix := r.Prefix + r.RuleFilter.Prefix + r.RuleFilter.And.Prefix // a rule has one of them at most
 		coversAll := strings.HasPrefix(b.key("blocks", ""), prefix) && strings.HasPrefix(b.key("trash", ""), prefix)
-		return r.Status == "Enabled" && coversAll && !r.NoncurrentVersionExpiration.IsDaysNull()
+		filter, expiry := r.RuleFilter, r.NoncurrentVersionExpiration
+		byTag := !filter.Tag.IsEmpty() || len(filter.And.Tags) > 0
+		bySize := max(filter.ObjectSizeLessThan, filter.ObjectSizeGreaterThan, filter.And.ObjectSizeLessThan, filter.And.ObjectSizeGreaterThan) > 0
+		keepsNone := !expiry.IsDaysNull() && expiry.NewerNoncurrentVersions == 0
+		return r.Status == "Enabled" && coversAll && !byTag && !bySize && keepsNone
 	})
 }
