@@ -30,7 +30,7 @@ func groupLimit(root fs.FS) int {
 	for line := range strings.Lines(string(groups)) {
 		_, rest, _ := strings.Cut(strings.TrimSuffix(line, "\n"), ":")
 		controllers, group, _ := strings.Cut(rest, ":")
-		mount, files := "sys/fs/cgroup", []string{"memory.max", "memory.high"} // above the second, a group crawls
+		mount, files := "sys/fs/cgroup", []string{"memory.max", "memory.high"} // above the latter, a process crawls
 		if slices.Contains(strings.Split(controllers, ","), "memory") {        // version 1
 			mount, files = "sys/fs/cgroup/memory", []string{"memory.limit_in_bytes"}
 		} else if controllers != "" {
