@@ -52,3 +52,17 @@ func TestAnEarlyGenesisIsNotCalledDamaged(t *testing.T) {
 	s.exits(1, "forkguard node run n", "damaged")
 	s.exits(1, "forkguard node run n --genesis '"+early+"'", "0cdb90b", "docs/upgrading.md")
 }
+
+func TestAnEarlyHomeIsNotCalledDamaged(t *testing.T) {
+	s := newShell(t)
+	early, err := filepath.Abs("../../internal/lab/frozen/testdata/journal-0cdb90b")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.ok("forkguard --home h found --user alice $(forkguard node init n --addr 127.0.0.1:7400) && mkdir -p h/state")
+	s.ok("head -c 20 '" + early + "' >h/state/journal")
+	s.exits(1, "forkguard --home h ls /", "damaged")
+	s.ok("cp '" + early + "' h/state/journal")
+	s.exits(1, "forkguard --home h ls /", "0cdb90b", "docs/upgrading.md")
+	s.ok("! forkguard --home h ls / 2>said && ! grep damaged said && cmp '" + early + "' h/state/journal")
+}

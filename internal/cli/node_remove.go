@@ -17,6 +17,7 @@ func init() { registerUnder("node", newNodeRemove) }
 func newNodeRemove(a *app) *cobra.Command {
 	var (
 		force      bool
+		fewerZones bool
 		acceptLost uint
 	)
 	cmd := a.policyCommand("remove ID", "Drain a node, and then shut it out for good",
@@ -28,6 +29,11 @@ func newNodeRemove(a *app) *cobra.Command {
 			}
 			if force {
 				return c.SetNodeState(ctx, id, client.Removed)
+			}
+			if !fewerZones {
+				if err := checkLostZoneIsReplaced(ctx, c, id); err != nil {
+					return err
+				}
 			}
 			return a.removeNode(ctx, c, client.Removal{Node: id, AcceptLost: int(min(acceptLost, math.MaxInt))})
 		})
@@ -41,6 +47,7 @@ If some are lost, it names their files and leaves the node draining.`
 	// It is off because that node may hold their only copies: removing three of seven without the wait lost 9
 	// files of 300. Give it only for a node that cannot be trusted. See journal/counting-blocks.md.
 	cmd.Flags().BoolVar(&force, "force", false, "count nothing and wait for nothing: for a node that cannot be trusted")
+	fewerZonesFlag(cmd, &fewerZones)
 	cmd.MarkFlagsMutuallyExclusive("force", "accept-lost")
 	return cmd
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -116,4 +117,36 @@ func describeZoneRisk(risk string) string {
 		return "zones: any one can be lost"
 	}
 	return "zones: not safe from the loss of one: " + printable(risk)
+}
+
+// fewerZonesFlag adds --fewer-zones, which lets a lost zone go with none in its place. It is off because saves then wait for
+// one zone only. Give it if no third zone is to come. See journal/draining-a-lost-zone.md.
+func fewerZonesFlag(cmd *cobra.Command, isGiven *bool) {
+	cmd.Flags().BoolVar(isGiven, "fewer-zones", false, "give up a lost zone, though too few are then left to survive the loss of one")
+}
+
+// checkLostZoneIsReplaced refuses to drain a node that is down, if that would leave too few zones.
+func checkLostZoneIsReplaced(ctx context.Context, c *client.Client, id int) error {
+	policy, err := c.Policy(ctx)
+	if err != nil {
+		return err
+	}
+	var own string
+	others := map[string]bool{}
+	for _, n := range policy.Nodes {
+		switch {
+		case n.State != client.Active:
+		case n.ID == id:
+			own = n.FailureZone
+		default:
+			others[n.FailureZone] = true
+		}
+	}
+	endsProtection := own != "" && !others[own] && len(others) == format.MinFailureZones-1
+	isUp := func(n client.NodeStatus) bool { return int(n.ID) == id && n.Up }
+	if !endsProtection || slices.ContainsFunc(c.Nodes(ctx), isUp) {
+		return nil
+	}
+	return fmt.Errorf("node %d is down, and is the last of zone %s; without that zone, saves would be confirmed that only one zone holds: "+
+		"first add a node in that zone or a new one, or give --fewer-zones", id, own)
 }

@@ -67,6 +67,9 @@ func replayJournal(data []byte, m *verify.DurableState) (r replay, err error) {
 	}
 	var first journalEntry
 	if err := codec.Decode(bytes.Clone(body), &first); err != nil {
+		if first.Version == 1 { // its checksum holds, and one other layout had that number
+			return r, errEarlyHome
+		}
 		return r, err
 	}
 	r = replay{memory: m, version: first.Version, unsynced: []endedEntry{{&first.Progress, uint64(len(data) - len(rest))}}}
