@@ -22,8 +22,8 @@ These were compared by name only, which shows no successor to be as strict.
 
 | commit | what went | what came |
 | --- | --- | --- |
-| 5ef450d8 | certificates, endorsements, admissions and appeals | fewer tests of the same forks, against the charter. None of its new tests is named for `TestASmallNoteCannotFillItsReadersMemory` or `TestANoteThatRaisesTheAlarmExitsWith4AndStartsOnAlarm` |
-| ebe7ce15 | `--lost` and `--trust-disk` | tests and scenarios of `node rebuild`. None of its new tests is named for `TestLearnersGoOnThoughAllVotersAreLost` |
+| 5ef450d8 | certificates, endorsements, admissions and appeals | fewer tests of the same forks, against the charter. `TestASmallNoteCannotFillItsReadersMemory` has none: it was about endorsements, which notes no longer hold |
+| ebe7ce15 | `--lost` and `--trust-disk` | tests and scenarios of `node rebuild` |
 | e4550169 | patching a ledger | a like-named test for all but `TestMalformedBasesAreRefused`, whose nearest is `TestNothingIsTakenThatDoesNotMatchTheHead` |
 | 19e0f5d0, 3f66ece2 | quick reads, and sealing first by default | like-named tests of receipts and pins |
 | 7ebe9d56 | watching other programs | **weaker tests**, below |
