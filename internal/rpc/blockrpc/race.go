@@ -105,6 +105,9 @@ func (r *hedgedCall[T]) run(ctx context.Context) (value T, err error) {
 		if err := r.client.review(began); err != nil {
 			return true, err
 		}
+		if len(denied) > 0 && r.client.IsPurged != nil && r.client.IsPurged(r.near) {
+			return true, ErrMissing
+		}
 		if last.denies() {
 			return false, errors.New("some nodes do not answer")
 		}
