@@ -131,8 +131,12 @@ func (f *fileSystem) keepApart(n *node, found *finding) error {
 		return nil
 	case f.kernelNames[found.alias] != nil && !a.refused:
 		a.refused = true // On an error for a name that it has, the kernel only repeats the lookup.
-	default:
+	case found.thread == 0:
 		n.forgetAsker(found.thread)
+	default: // A call starts again only once, so none of this thread's earlier lookups may refuse it next.
+		for _, other := range f.nodes {
+			other.forgetAsker(found.thread)
+		}
 	}
 	return syscall.ESTALE
 }
