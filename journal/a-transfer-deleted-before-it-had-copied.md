@@ -8,6 +8,9 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** `get` and `put` both copy it with the other files, under a temporary name, and rename it last. One update for the whole exchange would need no such name, but a directory can hold more than an update can name.
 An independent test of the fix found that a quota then needed room for both. So where it has none, `put` tries that one update, before any other deletion.
-That test also found the mirror image: a file in a directory's way went at once. It is now moved aside, and gets its name back if any entry fails.
+That test also found the mirror image: a file in a directory's way went at once. It is now moved aside. If any entry fails, it gets its name back from an empty directory, and else stays aside.
+The first attempt emptied that directory for it, and a further test showed that this erased what others had saved there.
 
-**Test.** `get-deletes-before-a-file-that-fails`, `put-delete-cannot-replace-a-directory-under-a-quota`, both `*-removes-a-file-before-the-directory-in-its-place-is-filled`, `TestAPutDeletesNothingIfADirectorysSuccessorIsRefused`.
+**Still open.** A quota needs room for both if the directory has more entries than an update, or takes a file's place: `put-cannot-exchange-a-large-directory`, `put-delete-cannot-replace-a-file-under-a-quota`. Both worked before, by deleting first.
+
+**Test.** `get-deletes-before-a-file-that-fails`, `put-delete-cannot-replace-a-directory-under-a-quota`, both `*-removes-a-file-before-the-directory-in-its-place-is-filled`, both `failed-*` scenarios of transfers, `put-lists-files-as-saved-and-takes-them-back`, `put-deletes-a-directory-before-a-second-exchange-is-refused`, `TestAPutDeletesNothingIfADirectorysSuccessorIsRefused`.

@@ -2,29 +2,30 @@ package transfer
 
 import (
 	"crypto/rand"
+	"fmt"
+	"io/fs"
 	"path"
 	"slices"
-	"strings"
 
 	"forkguard.dev/forkguard/client"
 )
 
 // A displaced file was in a directory's way. With Delete it may have moved in the source, so it is
-// kept aside until the deletions. If those are left out, it gets its name back.
+// kept aside until the deletions. If those are left out, it gets its name back, unless the directory holds anything.
 type displaced struct {
 	name, aside string
-	filled      []string // what put has made in its place, each after its directory
+	back        Change // for the report
 }
 
 // temporaryBeside returns a free name in the same directory.
 func temporaryBeside(name string) string { return path.Join(path.Dir(name), partialPrefix+rand.Text()) }
 
 // makeWay takes a file or a symlink from where a folder is to be.
-func (g *getter) makeWay(local string) error {
+func (g *getter) makeWay(local string, old fs.FileInfo) error {
 	if !g.Delete {
 		return g.root.Remove(local)
 	}
-	d := &displaced{name: local, aside: temporaryBeside(local)}
+	d := &displaced{name: local, aside: temporaryBeside(local), back: newChange(Replace, local, old.Mode(), old.Size())}
 	if err := g.root.Rename(local, d.aside); err != nil {
 		return err
 	}
@@ -48,56 +49,44 @@ func (g *getter) settleDisplaced() {
 }
 
 func (g *getter) putBack(d *displaced) error {
-	g.dirs = slices.DeleteFunc(g.dirs, func(dir madeDir) bool { return d.holds(dir.local) })
-	if err := g.root.RemoveAll(d.name); err != nil {
+	if g.root.Remove(d.name+"/") != nil {
+		g.observer.Skipped(keptAside(g.path(d.name), g.path(d.aside)))
+		return nil
+	}
+	g.dirs = slices.DeleteFunc(g.dirs, func(dir madeDir) bool { return dir.local == d.name })
+	if err := g.root.Rename(d.aside, d.name); err != nil {
 		return err
 	}
-	return g.root.Rename(d.aside, d.name)
+	g.Report(d.back)
+	return nil
 }
 
-func (d *displaced) holds(name string) bool { return strings.HasPrefix(name+"/", d.name+"/") }
+func keptAside(name, aside string) error {
+	return fmt.Errorf("the deletion of the file that was at %s, which is now %s", name, aside)
+}
 
 // makeDir queues a new directory, in place of old if there is one.
 func (p *putter) makeDir(e edit, old *client.Info) {
 	if old != nil && p.Delete && !p.DryRun {
-		e.displaces = &displaced{name: e.name, aside: temporaryBeside(e.name)}
+		e.displaces = &displaced{name: e.name, aside: temporaryBeside(e.name), back: newChange(Replace, e.report.Path, old.Mode, old.Size)}
 		e.changes[0] = client.RenameNoReplace(e.name, e.displaces.aside)
 		e.basis = &basis{seen: old, demand: sameSave}
 	}
 	p.queue <- e
 }
 
-// noteDisplacing is told of each edit that is saved.
-func (p *putter) noteDisplacing(e *edit) {
-	if e.displaces != nil {
-		p.displaced = append(p.displaced, e.displaces)
-	}
-	for _, d := range p.displaced {
-		if d.holds(e.name) {
-			d.filled = append(d.filled, e.name)
-		}
-	}
-}
-
 func (p *putter) settleDisplaced() {
-	isComplete, all := p.isComplete(), p.displaced
-	p.displaced = nil
-	p.saveAll(func() {
-		for _, d := range all {
-			if isComplete {
-				p.queue <- edit{name: d.name, changes: []client.Change{client.Unlink(d.aside)}}
-			} else {
-				p.putBack(d)
-			}
+	isComplete := p.isComplete()
+	for _, d := range p.displaced {
+		if isComplete {
+			p.save([]edit{{name: d.name, changes: []client.Change{client.Unlink(d.aside)}}})
+			continue
 		}
-	})
-}
-
-// putBack names each entry that goes, so what a colleague has added stays.
-func (p *putter) putBack(d *displaced) {
-	for _, name := range slices.Backward(d.filled) {
-		delete(p.stale, name)
-		p.queue <- edit{name: name, changes: []client.Change{client.Remove(name)}}
+		putBack := edit{name: d.name, changes: []client.Change{client.Rmdir(d.name), client.RenameNoReplace(d.aside, d.name)}, report: &d.back}
+		if p.ctx.Err() != nil || p.apply([]edit{putBack}) != nil {
+			p.observer.Skipped(keptAside(d.name, d.aside))
+		} else {
+			delete(p.stale, d.name)
+		}
 	}
-	p.queue <- edit{name: d.name, changes: []client.Change{client.RenameNoReplace(d.aside, d.name)}}
 }

@@ -291,7 +291,7 @@ func (g *getter) makeDir(local string, info client.Info) error {
 			if err := g.checkReplaceable(local); err != nil {
 				return err
 			}
-			if err := g.makeWay(local); err != nil { // above all a symlink, which would lead elsewhere
+			if err := g.makeWay(local, old); err != nil { // above all a symlink, which would lead elsewhere
 				return err
 			}
 		}

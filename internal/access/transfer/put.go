@@ -86,7 +86,7 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, options 
 		p.do(p.confirm)
 		p.wait()
 	})
-	p.exchangeUnstaged()
+	p.do(p.exchangeUnstaged)
 	p.settleDisplaced()
 	if p.mayDelete(len(p.extras)) {
 		p.saveAll(p.deleteExtras)
@@ -222,7 +222,9 @@ func (p *putter) apply(batch []edit) error {
 		}
 	}
 	for _, e := range batch {
-		p.noteDisplacing(&e)
+		if e.displaces != nil {
+			p.displaced = append(p.displaced, e.displaces)
+		}
 		if e.report != nil {
 			p.Report(*e.report)
 		}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -60,26 +61,27 @@ func (p *putter) readSuccessor(local, name string, info fs.FileInfo) (*successor
 	return &successor{saveAs: link, report: p.change(Create, name, info)}, err
 }
 
-// exchangeUnstaged comes before all other deletions, since a quota may still refuse those successors.
-func (p *putter) exchangeUnstaged() {
-	for _, extra := range p.extras {
-		if extra.successor.lacksRoom() && p.isComplete() {
-			p.do(func() error { return p.exchange(extra) })
-		}
+// exchangeUnstaged saves the successors that lack room, and deletes their directories, all in one update.
+// It comes before all other deletions, since a quota may still refuse it.
+func (p *putter) exchangeUnstaged() error {
+	unstaged := slices.DeleteFunc(slices.Clone(p.extras), func(e savedExtra) bool { return !e.successor.lacksRoom() })
+	if len(unstaged) == 0 || !p.isComplete() {
+		return nil
 	}
-}
-
-// exchange deletes a directory and saves its successor in one update.
-func (p *putter) exchange(extra savedExtra) error {
+	edits := p.produce(func() {
+		for _, extra := range unstaged {
+			p.do(func() error { return p.deleteExtra(extra) })
+		}
+	})
 	var batch []edit
-	for e := range p.produce(func() { p.do(func() error { return p.deleteExtra(extra) }) }) {
+	for e := range edits {
 		batch = append(batch, e)
 	}
 	if !p.isComplete() {
 		return nil
 	}
 	if len(batch) > client.MaxChanges {
-		_, name := p.paths(extra.relative)
+		_, name := p.paths(unstaged[0].relative)
 		return &fs.PathError{Op: "put", Path: name, Err: client.ErrOverQuota}
 	}
 	return p.apply(batch)
