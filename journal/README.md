@@ -581,18 +581,24 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 ### Reviews, tests and costs
 
 - [A heap that seemed to grow with the number of jobs](a-heap-that-seemed-to-grow-with-jobs.md)
+- [A review of changed tests, and of bugs said to have no fix](reviewing-the-tests-that-changed-after-c5aac43.md)
 - [What the fixes after c5aac43 cost](what-the-fixes-after-c5aac43-cost.md)
 
 ### Bugs that are open, wholly or in part
 
 - [A claim refuses the present root key](a-claim-refused-the-present-root-key.md)
+- [A job's folder keeps its token](a-jobs-folder-keeps-its-token.md)
 - [A lost lock drops a bystander's writes](a-lost-lock-drops-a-bystanders-writes.md)
 - [A new device cannot claim office after a restore](a-new-device-cannot-claim-after-a-restore.md)
 - [A removed node's key can raise lasting alarms](a-removed-nodes-key-raises-alarms.md)
+- [A delete that a gateway repeats can remove a live block](a-repeated-delete-removes-a-live-block.md)
+- [A second restore can reuse the cluster's id](a-second-restore-reuses-an-id.md)
 - [A large pool that starts slowly is refused](a-slowly-starting-pool-is-refused.md)
 - [A watch keeps its home from being mounted](a-watch-keeps-its-home-from-being-mounted.md)
 - [An unattended job's note need not prove its fork](an-unattended-jobs-note.md)
+- [The manual put `cache serve` on a fixed port](cache-serve-on-a-fixed-port.md)
 - [Dead devices' pins pile up](dead-devices-pins-pile-up.md)
+- [Deleted tests and their successors](deleted-tests-and-their-successors.md)
 - [A lock on a directory excludes no other machine](directory-locks-reach-no-mount.md)
 - [Lost cold history spoils earlier states](lost-cold-history-spoils-earlier-states.md)
 - [Resume without vouches stops at lost history](resume-without-vouches-stops-at-lost-history.md)
@@ -617,6 +623,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A disk without membership was ready too soon](a-disk-without-membership-was-ready-too-soon.md)
 - [A draining leader ordered nothing](a-draining-leader-ordered-nothing.md)
 - [A dry run promised a refused deletion](a-dry-run-promised-a-refused-deletion.md)
+- [A failed attempt to add a reader left his key in use](a-failed-attempt-left-a-key-in-use.md)
 - [A former reader kept his lock for ever](a-former-reader-kept-his-lock.md)
 - [A full disk kept other nodes from draining](a-full-disk-kept-other-nodes-from-draining.md)
 - [A healthy node said "no space left"](a-healthy-node-said-no-space-left.md)
@@ -629,6 +636,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A long read never learnt of new nodes](a-long-read-never-learnt-of-new-nodes.md)
 - [A loss of deferred changes was forgotten after a kill](a-loss-ended-with-its-mount.md)
 - [A mistyped move locked everybody out](a-mistyped-move-locked-everybody-out.md)
+- [A narrow lifecycle rule hid a growing bucket](a-narrow-lifecycle-rule-hid-a-growing-bucket.md)
 - [An open new file vanished when another machine moved its directory](a-new-file-vanished-from-a-moved-directory.md)
 - [A newer root key opened no directory](a-newer-root-key-opened-no-directory.md)
 - [A node ignored `MemoryHigh=`](a-node-ignored-memory-high.md)
@@ -638,6 +646,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A purge and missing indexes](a-purge-and-missing-indexes.md)
 - [A purge missed versions, or gave up](a-purge-missed-versions.md)
 - [A purge raced with saves](a-purge-raced-with-saves.md)
+- [A read of a purged file hung](a-read-of-a-purged-file-hung.md)
 - [A recovery key had no passphrase](a-recovery-key-had-no-passphrase.md)
 - [A refused claim spoilt its home](a-refused-claim-spoilt-its-home.md)
 - [A removed file gave ESTALE once its directory was private](a-removal-was-not-found-under-new-keys.md)
@@ -654,6 +663,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A zone got two of four votes](a-zone-got-two-of-four-votes.md)
 - [A zone on old disks served its old history](a-zone-on-old-disks-served-its-old-history.md)
 - [An earlier refusal went unsaid](an-earlier-refusal-went-unsaid.md)
+- [A home of 0cdb90b was called damaged](an-early-home-was-called-damaged.md)
 - [An emptied object counted as whole](an-emptied-object-counted-as-whole.md)
 - [An empty epoch meant the present](an-empty-epoch-meant-the-present.md)
 - [An ended token looked like an outage](an-ended-token-looked-like-an-outage.md)
@@ -665,11 +675,11 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Extended attributes were lost, or shown out of order](attributes-were-saved-as-a-set.md)
 - [A pause of the servers failed a Bazel build](bazel-fails-after-a-pause-of-the-servers.md)
 - [The cache missed a blob that it had just stored](cache-misses-a-blob-that-was-stored-again.md)
-- [The manual put `cache serve` on a fixed port](cache-serve-on-a-fixed-port.md)
 - [A close confirmed a mapping whose pages were refused](close-confirms-a-mapping-whose-pages-were-refused.md)
 - [Collection ended with the last scratch rule](collection-ended-with-the-last-scratch-rule.md)
 - [A container's cover went unless root ran the mount on the host](covers-are-read-from-proc.md)
 - [A directory's rename published a dropped file](directory-rename-publishes-a-dropped-file.md)
+- [Draining a lost zone ended the protection of zones](draining-a-lost-zone.md)
 - [Du merged two names](du-merged-two-names.md)
 - [An edit was laid over an unrelated rewrite](edit-is-laid-over-an-unrelated-rewrite.md)
 - [Ended tokens kept a user from making any](ended-tokens-keep-a-user-from-making-any.md)
@@ -722,6 +732,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Recover accepted an open directory](recover-accepted-an-open-directory.md)
 - [A refused new file replaced a later save](refused-new-file-replaces-a-later-save.md)
 - [`rekey` ended a token with over 48 zones](rekey-ends-a-token-with-many-private-directories.md)
+- [Removing the package disabled the node](removing-the-package-disabled-the-node.md)
 - [A rename after a child's close published an empty file](rename-after-a-childs-close-publishes-an-empty-file.md)
 - [A rename put dropped writes into place](rename-puts-dropped-writes-into-place.md)
 - [A restore removed too early, or too late](restore-and-quotas.md)
@@ -747,6 +758,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Stat hid the special bits](stat-hid-the-special-bits.md)
 - [A preallocated write erased an append](stat-lets-a-preallocated-write-erase-an-append.md)
 - [Status counted a voter that could not write](status-counted-a-voter-that-could-not-write.md)
+- [The mount's unit detached a live mount](the-mounts-unit-detached-a-live-mount.md)
 - [The past was lost with a protection](the-past-was-lost-with-a-protection.md)
 - [A token for one directory held the keys of the whole tree](token-opened-the-whole-tree.md)
 - [`--ttl 90m` was refused](token-refuses-the-ttl-that-it-suggests.md)
