@@ -97,16 +97,21 @@ func (f *fileSystem) endPreview(n *node) {
 }
 
 // endPreviewFor comes before a change. The program that has emptied n goes on as if nobody
-// had looked, and any other from what it was shown. The caller holds n's lock.
+// had looked, unless it writes at the end that was shown. Any other goes on from what it was shown. The caller holds n's lock.
 func (f *fileSystem) endPreviewFor(n *node, by author, kind changeKind) {
 	f.mu.Lock()
 	d, y := n.draft, n.yielded
+	isAtShownEnd := kind.offset > 0 && kind.offset == n.info.Size
 	if y != nil && y.isPreview && !y.wasRead && d == nil && kind.positioned && slices.Contains(y.handles, by.handle) {
-		f.cutAgain(n)
+		if isAtShownEnd {
+			n.yielded = nil
+		} else {
+			f.cutAgain(n)
+		}
 	}
 	f.mu.Unlock()
 	if d != nil && d.previewOf != nil {
-		if kind.positioned && slices.Contains(d.handles, by.handle) {
+		if kind.positioned && !isAtShownEnd && slices.Contains(d.handles, by.handle) {
 			f.endPreview(n)
 		}
 		d.previewOf = nil

@@ -334,7 +334,7 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 	uncut.truncated = false
 	uncut.atLeast = d.size
 	onlyLengthens := d.cut.size >= d.cut.of.Size && d.cut.of.Size > 0
-	if onlyLengthens && !d.cut.fencedSince && !d.overwritesAppends(&info) {
+	if onlyLengthens && !d.overwritesAppends(&info) && (!d.cut.fencedSince || f.extends(ctx, newer, d.cut.of)) {
 		return uncut.layOver(ctx, newer, 0)
 	}
 	if !d.cut.fencedSince {

@@ -143,6 +143,7 @@ func (f *fileSystem) handlesOf(n *node, by author) (ids []uint64) {
 type changeKind struct {
 	appends    bool
 	positioned bool
+	offset     int64 // at which it writes, or 0
 	resizes    bool
 	size       int64 // that it sets, if it resizes
 }
