@@ -1,7 +1,6 @@
-#!/usr/bin/env bash
-# Alice opens a file with O_TRUNC, Bob appends, and something on her machine looks at the file. She then seeks to its end
-# and writes. That must succeed, as it does if nothing has looked (CONTROL=1), and keep Bob's line.
-# Open bug: expected to fail.
+#!/bin/bash
+# Alice empties a file, Bob saves it, and she calls stat, seeks to the end and writes. That must succeed.
+# CONTROL=1 leaves the stat out.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'
