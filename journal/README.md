@@ -755,6 +755,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A slow disk took a node far past its memory](slow-disk-takes-a-node-far-past-its-memory.md)
 - [Slow nodes drowned in handshakes after a pause](slow-nodes-drown-in-handshakes-after-a-pause.md)
 - [A stat failed a rewrite beside another machine's append](stat-fails-a-rewrite-beside-anothers-append.md)
+- [A stat failed a truncating program's write at the end](stat-fails-a-truncaters-write-at-the-end.md)
 - [Stat hid the special bits](stat-hid-the-special-bits.md)
 - [A preallocated write erased an append](stat-lets-a-preallocated-write-erase-an-append.md)
 - [Status counted a voter that could not write](status-counted-a-voter-that-could-not-write.md)
