@@ -12,9 +12,12 @@ os.mkdir('$T/links')
 for i in range(2500): os.symlink('x' * 4000, f'$T/links/{i}')" || exit 2
 grow() { for i; do ada put -r $T/links /$i 2>/dev/null || exit 2; done; }
 grow $(seq 10); catch_up 2 0 1; stop 2
+# A ledger writes the tail of its log into tables as it opens. That is done now, so that it takes none of the room below.
+start 2; ready 2; stop 2
 grow $(seq 11 28)
 room=450
-[ $(cat $T/n0/data/ledger/*.sst | wc -c) -gt $((room << 20)) ] || exit 2
+ledger_is_larger() { [ $(du -cm $T/n0/data/ledger/*.sst 2>/dev/null | tail -1 | cut -f1) -gt $room ]; }
+await "the leader's ledger is larger than the room" ledger_is_larger
 free=$(df -B1M --output=avail $T/n2/data | tail -1)
 fallocate -l $((free - room))M $T/n2/data/other && fallocate -l $((room - 50))M $T/n2/data/more || exit 2
 start 2

@@ -24,6 +24,7 @@ type retryingFS struct {
 	vfs.FS
 	logger  *slog.Logger
 	closing <-chan struct{}
+	onFull  func()       // or nil
 	mayWait atomic.Bool  // nobody waits for a ledger that has yet to open
 	full    atomic.Int64 // when a write last found no room, in Unix nanoseconds
 }
@@ -55,6 +56,9 @@ func (d *retryingFS) pause(err error) {
 		d.logger.Error("the disk is full; the ledger waits for room", "error", err)
 	}
 	d.full.Store(time.Now().UnixNano())
+	if d.onFull != nil {
+		d.onFull()
+	}
 	select {
 	case <-time.After(retryEvery):
 	case <-d.closing:

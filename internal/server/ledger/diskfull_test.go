@@ -55,11 +55,16 @@ func TestWritesThatFindNoRoomWaitForIt(t *testing.T) {
 	}
 	disk := &tightDisk{FS: vfs.NewMem()}
 	o := ledger.Options{Dir: "/l", FS: disk, Logger: slog.New(slog.DiscardHandler), Closing: t.Context().Done()}
+	var waits atomic.Int32
+	o.OnDiskFull = func() { waits.Add(1) }
 	// The disk fills once the ledger is open: under its log, and then under a table.
 	disk.roomy.Store(true)
 	err := ledger.Receive(o, readerFunc(func(p []byte) (int, error) { disk.roomy.Store(false); return snapshot.Read(p) }))
 	if err != nil || disk.cut.Load() < 2 {
 		t.Fatalf("%v, after %d short writes", err, disk.cut.Load())
+	}
+	if waits.Load() != 2 {
+		t.Errorf("%d of the 2 waits were reported", waits.Load())
 	}
 	l := fx.Must(ledger.Open(o, &team.Genesis))
 	defer l.Close()

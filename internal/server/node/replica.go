@@ -115,6 +115,7 @@ func (r *replica) openLedger() error {
 	open := func() (*ledger.Ledger, error) {
 		o := ledger.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true, Blocks: r.coldBlock}
 		o.TreeMemory = n.config.TreeCache
+		o.OnDiskFull = r.noteDiskFull
 		return ledger.Open(o, &n.genesis)
 	}
 	l, err := n.openDespiteReadErrors(open)

@@ -45,6 +45,7 @@ func (r *replica) Restore(snapshot io.Reader) error {
 	defer r.catchingUp.Store(false)
 	// Only this checkpoint makes the blocks durable that came with the entries in it.
 	if err := r.checkpoint(); err != nil {
+		r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC))
 		return err
 	}
 	n, old := r.node, r.current.Load()
@@ -60,6 +61,14 @@ func (r *replica) Restore(snapshot io.Reader) error {
 		n.blocks.Refill()
 	}
 	return err
+}
+
+// noteDiskFull follows a write of the ledger that waits for room. What has been fetched reaches the disk some time later,
+// so that can happen in spite of roomToCatchUp, and Restore then does not return to say why.
+func (r *replica) noteDiskFull() {
+	if r.catchingUp.Load() {
+		r.lacksRoom.Store(true)
+	}
 }
 
 // exclusively calls do while nothing works on the ledger in the background.
