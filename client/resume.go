@@ -481,6 +481,13 @@ func facts(p *state.Policy) map[string]bool {
 	}
 	say(true, "%d users must vouch", p.Settings.Vouchers)
 	say(true, "history is kept for %v (0s is for ever)", p.Retention())
+	if p.Charter != nil {
+		roots := p.Charter.CurrentRoots()
+		say(true, "%d of the root keys must sign", roots.Threshold)
+		for _, k := range roots.Keys {
+			say(true, "%s (%s) is a root key", k.Name, rootFingerprint(&k))
+		}
+	}
 	for _, d := range p.Devices {
 		say(!d.Revoked, "device %s (%s) is admitted", p.DeviceName(d.ID), fingerprint(p.FS, p.Users[d.User].Name, &d))
 		say(!d.Revoked && p.Users[d.User].Admin && !p.Administers(d.ID), "device %s is left out of the charter", p.DeviceName(d.ID))

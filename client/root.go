@@ -94,15 +94,34 @@ func (r *Root) charter(d *draft) *format.Charter {
 	return d.Charter
 }
 
-// above makes a charter succeed the newest that the device knows, which a restored history may lack.
+// above makes a charter succeed the newest that the device knows, which a restored or forked history may lack.
 func (r *Root) above(h *format.Charter) *format.Charter {
-	if known := r.client.device.Charter(); known != nil {
-		h.Number = max(h.Number, known.Number+1)
-		if len(known.Roots) > len(h.Roots) {
-			h.Roots = known.Clone().Roots
-		}
+	known := r.client.device.Charter()
+	if known == nil {
+		return h
+	}
+	h.Number = max(h.Number, known.Number+1)
+	if h.Rivals(known) {
+		h.Roots = withRoots(h.Roots, known.MergedRoots(h))
+	} else if len(known.Roots) > len(h.Roots) {
+		h.Roots = known.Clone().Roots
 	}
 	return h
+}
+
+// withRoots returns a line of root keys that ends in a set, but for the keys' order and names.
+func withRoots(line []format.RootSet, set format.RootSet) []format.RootSet {
+	last := &line[len(line)-1]
+	isNew := func(k format.RootKey) bool { return !last.Has(k.Key) }
+	if set.Threshold == last.Threshold && len(set.Keys) == len(last.Keys) && !slices.ContainsFunc(set.Keys, isNew) {
+		return line
+	}
+	for i, k := range set.Keys {
+		if indexOfRootKey(&set, k.Name) < i { // each side gave that name to another key
+			set.Keys[i].Name = "key-" + rootFingerprint(&k)[:9]
+		}
+	}
+	return append(line, set)
 }
 
 // appoint has the charter list a device.

@@ -1,11 +1,19 @@
-# Two lines of root keys cannot be joined
+# Two lines of root keys could not be joined
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed.
 
 **Found by** an independent test of recovery. Each side of a fork had added a root key, and the side that was given up could never recover.
 
-**Cause.** A device follows one line of root keys, and nothing that they can sign joins two.
+**Cause.** A device followed one line of root keys, and nothing that they could sign joined two.
 
-**State.** Not tried yet. Accepting a line that parts from a shared set could let a replaced key back in, so a fix must tell a key that was added from one that was replaced.
+**Fix.** A device merges the two lines (`MergedRoots`). It starts from its own present keys, and goes through the other line's changes. A removal or a higher threshold always counts.
+A new key or a lower threshold counts only if enough of the keys that are left have signed it, and a key that the device knows to be dropped never returns.
+`recover` accepts a rival line whose keys are all in that set, with no lower threshold, and otherwise names the key. A `resume` from the side that is given up appends the merged set, so it carries both sides' changes over.
+Both commands now list root keys among the policy's differences.
 
-**Test.** `one-side-never-recovers-if-both-changed-root-keys`, which is expected to fail.
+The rule for notes, `BranchesFrom`, would not do. It looks only at the first rival change, and refuses for good a line in which a replaced key stayed for a while.
+
+**What it cannot do.** A key that only a replaced key has added is dropped, even if nobody stole that one: the device cannot tell. The root keys can add it again.
+A device that the chosen history lacks cannot enrol itself with a rival charter, so a device of the chosen side must approve it or resume.
+
+**Test.** `one-side-never-recovers-if-both-changed-root-keys`, `a-resume-joins-the-root-keys-of-both-sides`, `TestARivalCharterSucceedsOnlyIfItUndoesNoWithdrawal`.

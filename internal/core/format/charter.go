@@ -277,27 +277,7 @@ func (h *Charter) Follows(fs Hash, believed *Charter) error {
 
 // IsSignedBy reports whether the charter is in order, and enough keys of a set have signed it, whichever sets it names itself.
 func (h *Charter) IsSignedBy(fs Hash, set *RootSet) bool {
-	return approval{sets: []RootSet{*set}, signatures: &h.Signatures}.isMet() && h.Verify(fs) == nil
-}
-
-// BranchesFrom reports whether the charter is in order, and rests on a change of root keys which a believed one lacks,
-// and which the believed one's present keys have signed. No set from there on may hold a key that the believed one has dropped.
-func (h *Charter) BranchesFrom(fs Hash, believed *Charter) bool {
-	shared := 0
-	for shared < min(len(h.Roots), len(believed.Roots)) && h.RootsHash(shared+1) == believed.RootsHash(shared+1) {
-		shared++
-	}
-	if shared == 0 || shared == len(h.Roots) {
-		return false
-	}
-	present := believed.CurrentRoots()
-	isDropped := func(k RootKey) bool {
-		return !present.Has(k.Key) && slices.ContainsFunc(believed.Roots, func(r RootSet) bool { return r.Has(k.Key) })
-	}
-	if slices.ContainsFunc(h.Roots[shared:], func(r RootSet) bool { return slices.ContainsFunc(r.Keys, isDropped) }) {
-		return false
-	}
-	return approval{sets: []RootSet{*present}, signatures: &h.Roots[shared].Signatures}.isMet() && h.Verify(fs) == nil
+	return set.hasSigned(h.Signatures) && h.Verify(fs) == nil
 }
 
 // Supersedes reports whether h has later root keys than another charter, or else a later generation, or else a higher number.

@@ -176,7 +176,7 @@ func (b *Branch) amend(a format.Amendment, isRepeat bool) error {
 // bearsLaterCharter reports whether the root keys have put a device in office since Known's charter.
 func (b *Branch) bearsLaterCharter(signer *format.Device, h *format.Charter) bool {
 	known := b.Known.Charter
-	return h != nil && known != nil && h.Bearer == signer.Key && h.Number > known.Number && h.Follows(b.Known.FS, known) == nil
+	return h != nil && known != nil && h.Bearer == signer.Key && h.Number > known.Number && h.Succeeds(b.Known.FS, known) == nil
 }
 
 func (b *Branch) recordAdministrator(p *state.Policy, signer *format.Device) {

@@ -32,7 +32,7 @@ func (c *Client) Learn(fs format.Hash, h *format.Charter) (bool, error) {
 	if believed == nil || !h.Supersedes(believed) {
 		return false, nil
 	}
-	if err := h.Follows(fs, believed); err != nil {
+	if err := h.Succeeds(fs, believed); err != nil || h.Rivals(believed) { // only a recovery leaves a line of root keys
 		return false, err
 	}
 	c.LearnedCharter = h

@@ -66,5 +66,9 @@ func laterGeneration(had *state.Policy, believed *format.Charter, now *state.Pol
 	case generation < believed.Generation:
 		return nil, fmt.Errorf("the servers show generation %d, and the root keys have since signed generation %d", generation, believed.Generation)
 	}
-	return first, now.Charter.Follows(had.FS, believed)
+	err := now.Charter.Succeeds(had.FS, believed)
+	if errors.Is(err, format.ErrRivalRoots) || errors.Is(err, format.ErrReplacedRoots) {
+		err = fmt.Errorf("%w; let an administrator from this device's side resume, or change the root keys as that side did, and resume again", err)
+	}
+	return first, err
 }

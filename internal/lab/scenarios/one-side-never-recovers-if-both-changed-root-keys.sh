@@ -1,13 +1,6 @@
 #!/usr/bin/env bash
-# The servers fork two administrators, and each adds a root key on her side. No key is stolen or replaced, and both
-# sides still have the first two. On the side that is given up, nobody can ever go on: "recover" refuses a generation that
-# the key "root" has signed, and that side's administrator cannot resume either ("invalid argument"). All of its devices
-# need new homes, and lose their lists of cut-off saves.
-# Breaks A61 (resume works from either side of a fork) and docs/alarms.md ("Everyone with an alarm recovers").
-# Cause: Charter.Follows, as used in internal/core/verify/resume.go, wants one line of root keys, and nothing that the root
-# keys can sign joins two. Notes have CheckForeignCharter for this very case.
+# The servers fork two administrators, and each adds a root key on her side. The side that is given up must be able to recover.
 # CONTROL=1 adds a key on one side only.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 up() { "$FG" dev up $C --nodes 1 >/dev/null 2>&1; }
 resume() { local head; head=$(as $1 resume) && as $1 resume $head; }
