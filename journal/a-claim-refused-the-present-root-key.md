@@ -1,11 +1,11 @@
-# A claim refuses the present root key
+# A claim refused the present root key
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed.
 
 **Found by** an independent test of recovery. A colleague's fresh invitation had root keys that had been replaced.
 
-**Cause.** `invite` asks no server.
+**Cause.** `invite` asked no server, so an idle device pinned an old policy.
 
-**State.** The error now says that the invitation may be old. `invite` still works offline.
+**Fix.** It asks first. It still works with no server: after 5 s it warns, and prints what the device knows.
 
-**Test.** `root-claim-refuses-the-present-root-key`, which is expected to fail.
+**Test.** `root-claim-refuses-the-present-root-key`.

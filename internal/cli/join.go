@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -80,19 +81,30 @@ func newInvite(a *app) *cobra.Command {
 		Use:   "invite",
 		Short: "Print an invitation to this file system",
 		Long: `Print the one word that a newcomer gives to 'forkguard join'. It pins this file
-system, its servers and the policy as this device last saw it. It is the same for
-everyone and admits nobody, so it can be published, wherever it cannot be altered.
+system, its servers and the policy: the present one or, with no server in reach, the
+last that this device saw. It is the same for everyone and admits nobody, so it can be
+published, wherever it cannot be altered.
 Print a new one after revoking an administrator's device, and after ending a fork.`,
 		Example: "  forkguard invite > invitation.txt",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			a.offline = true
-			return a.withClient(cmd, func(_ context.Context, c *client.Client) error {
-				_, err := fmt.Fprintln(a.stdout, c.Invitation())
-				return err
-			})
+			return a.withClient(cmd, a.invite)
 		},
 	}
+}
+
+// invitePatience is how long "invite" waits for the servers, which it can do without.
+const invitePatience = 5 * time.Second
+
+func (a *app) invite(ctx context.Context, c *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, min(invitePatience, a.timeout/2))
+	defer cancel()
+	if _, err := c.Policy(ctx); err != nil {
+		a.say("warning: this invitation may be out of date: %v", err)
+	}
+	_, err := fmt.Fprintln(a.stdout, c.Invitation())
+	return err
 }
 
 func newJoin(a *app) *cobra.Command {

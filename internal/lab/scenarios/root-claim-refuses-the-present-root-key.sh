@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# Alice replaces the root key, and later loses her laptop. As docs/root-keys.md says, she joins with a colleague's invitation, made
-# just now, and runs "root claim". That says that the present root key "is none of this file system's root keys", since "invite"
-# prints the charter that the colleague's home last saw, and the claim goes by that alone.
-# CONTROL=1: the colleague reads something first.
-# Open bug: expected to fail.
+# Alice replaces the root key, and later loses her laptop. She joins with an invitation that an idle colleague has just made.
+# "root claim" must take the present root key. CONTROL=1: the colleague reads something first.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && as bob ls / || exit 2
 as alice root replace root $T/new-root-key >/dev/null 2>&1 || exit 2
