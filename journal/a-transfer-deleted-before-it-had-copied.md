@@ -11,6 +11,10 @@ An independent test of the fix found that a quota then needed room for both. So 
 That test also found the mirror image: a file in a directory's way went at once. It is now moved aside. If any entry fails, it gets its name back from an empty directory, and else stays aside.
 The first attempt emptied that directory for it, and a further test showed that this erased what others had saved there.
 
-**Still open.** A quota needs room for both if the directory has more entries than an update, or takes a file's place: `put-cannot-exchange-a-large-directory`, `put-delete-cannot-replace-a-file-under-a-quota`. Both worked before, by deleting first.
+What has no room beside such a file waits for that one update too.
 
-**Test.** `get-deletes-before-a-file-that-fails`, `put-delete-cannot-replace-a-directory-under-a-quota`, both `*-removes-a-file-before-the-directory-in-its-place-is-filled`, both `failed-*` scenarios of transfers, `put-lists-files-as-saved-and-takes-them-back`, `put-deletes-a-directory-before-a-second-exchange-is-refused`, `TestAPutDeletesNothingIfADirectorysSuccessorIsRefused`.
+**Still open.** A quota needs room for both if the exchange has more changes than one update, 4,096: `put-cannot-exchange-a-large-directory`. That worked before, by deleting first, which is this very bug.
+With no room for both, and more than one update, some state in between has lost old entries and lacks new ones, and a kill or a refusal leaves it so. `RemoveAll` is one change, but it has no condition on what is inside,
+so it would erase what a colleague saves there meanwhile. The refusal is clear and loses nothing, as it is for any file that has moved under a full quota.
+
+**Test.** `get-deletes-before-a-file-that-fails`, both `put-delete-cannot-replace-*` scenarios, both `*-removes-a-file-before-the-directory-in-its-place-is-filled`, both `failed-*` scenarios of transfers, `put-lists-files-as-saved-and-takes-them-back`, `put-deletes-a-directory-before-a-second-exchange-is-refused`, `TestAPutDeletesNothingIfADirectorysSuccessorIsRefused`.

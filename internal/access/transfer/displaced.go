@@ -75,11 +75,15 @@ func (p *putter) makeDir(e edit, old *client.Info) {
 	p.queue <- e
 }
 
+func (d *displaced) removal() edit {
+	return edit{name: d.name, changes: []client.Change{client.Unlink(d.aside)}}
+}
+
 func (p *putter) settleDisplaced() {
 	isComplete := p.isComplete()
 	for _, d := range p.displaced {
 		if isComplete {
-			p.save([]edit{{name: d.name, changes: []client.Change{client.Unlink(d.aside)}}})
+			p.save([]edit{d.removal()})
 			continue
 		}
 		putBack := edit{name: d.name, changes: []client.Change{client.Rmdir(d.name), client.RenameNoReplace(d.aside, d.name)}, report: &d.back}

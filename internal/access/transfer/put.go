@@ -39,6 +39,7 @@ type putter struct {
 	matched   []matchedFile // see confirm
 	extras    []savedExtra
 	displaced []*displaced // only save adds to it
+	crowded   crowded      // likewise
 }
 
 // An edit is the changes for one entry. Nothing is saved but through one.
@@ -86,7 +87,8 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, options 
 		p.do(p.confirm)
 		p.wait()
 	})
-	p.do(p.exchangeUnstaged)
+	p.do(p.exchange)
+	p.leaveOutCrowded()
 	p.settleDisplaced()
 	if p.mayDelete(len(p.extras)) {
 		p.saveAll(p.deleteExtras)
@@ -234,7 +236,8 @@ func (p *putter) apply(batch []edit) error {
 
 // save applies a batch. An update is refused as a whole, so it halves one until it has found the entries at fault.
 func (p *putter) save(batch []edit) {
-	batch = slices.DeleteFunc(slices.Clone(batch), func(e edit) bool { return p.isInRefused(e.name) })
+	batch = slices.DeleteFunc(slices.Clone(batch), func(e edit) bool { return isInAny(p.refused, e.name) })
+	batch = p.crowded.takeDescendants(batch)
 	if len(batch) == 0 || p.ctx.Err() != nil {
 		return
 	}
@@ -248,6 +251,8 @@ func (p *putter) save(batch []edit) {
 		p.save(batch[half:])
 	case batch[0].basis.isRefuted(err):
 		p.do(func() error { return p.reconsider(batch[0]) })
+	case errors.Is(err, client.ErrOverQuota) && p.succeedsFile(batch[0]):
+		p.crowded.add(batch[0])
 	default:
 		p.refused[batch[0].name] = batch[0].creates
 		p.leaveOut(naming(batch[0].name, err))
@@ -265,10 +270,10 @@ func naming(name string, err error) error {
 	return &named
 }
 
-// isInRefused reports whether an entry, or a directory above it, has been left out already.
-func (p *putter) isInRefused(name string) bool {
-	for ; len(p.refused) > 0 && name != "/"; name = path.Dir(name) {
-		if p.refused[name] {
+// isInAny reports whether an entry, or a directory above it, is in a set.
+func isInAny(set map[string]bool, name string) bool {
+	for ; len(set) > 0 && name != "/"; name = path.Dir(name) {
+		if set[name] {
 			return true
 		}
 	}

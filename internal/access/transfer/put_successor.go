@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -59,32 +58,6 @@ func (p *putter) readSuccessor(local, name string, info fs.FileInfo) (*successor
 	target, err := fromDisk(p.observer, func() (string, error) { return os.Readlink(local) })
 	link := func(at string) client.Change { return client.Symlink(at, target, AttrOf(info)) }
 	return &successor{saveAs: link, report: p.change(Create, name, info)}, err
-}
-
-// exchangeUnstaged saves the successors that lack room, and deletes their directories, all in one update.
-// It comes before all other deletions, since a quota may still refuse it.
-func (p *putter) exchangeUnstaged() error {
-	unstaged := slices.DeleteFunc(slices.Clone(p.extras), func(e savedExtra) bool { return !e.successor.lacksRoom() })
-	if len(unstaged) == 0 || !p.isComplete() {
-		return nil
-	}
-	edits := p.produce(func() {
-		for _, extra := range unstaged {
-			p.do(func() error { return p.deleteExtra(extra) })
-		}
-	})
-	var batch []edit
-	for e := range edits {
-		batch = append(batch, e)
-	}
-	if !p.isComplete() {
-		return nil
-	}
-	if len(batch) > client.MaxChanges {
-		_, name := p.paths(unstaged[0].relative)
-		return &fs.PathError{Op: "put", Path: name, Err: client.ErrOverQuota}
-	}
-	return p.apply(batch)
 }
 
 // discardSuccessors removes those that have not got their names.

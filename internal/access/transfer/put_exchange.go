@@ -1,0 +1,96 @@
+package transfer
+
+import (
+	"io/fs"
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// Where a file and a directory change places, a quota may have no room for both.
+// The old entries then go in the same update that saves the new ones.
+
+// crowded holds the edits that have no room beside a displaced file, in their order.
+type crowded struct {
+	edits []edit
+	names map[string]bool
+}
+
+func (c *crowded) add(e edit) {
+	if e.displaces != nil {
+		e.changes[0] = client.Unlink(e.name)
+		e.displaces = nil
+	}
+	if c.names == nil {
+		c.names = map[string]bool{}
+	}
+	c.names[e.name] = true
+	c.edits = append(c.edits, e)
+}
+
+// takeDescendants adds the edits whose directories are waiting here, and returns the others.
+func (c *crowded) takeDescendants(batch []edit) (others []edit) {
+	for _, e := range batch {
+		if isInAny(c.names, e.name) {
+			c.add(e)
+		} else {
+			others = append(others, e)
+		}
+	}
+	return others
+}
+
+// succeedsFile reports whether an edit makes or fills a directory that takes a file's place.
+func (p *putter) succeedsFile(e edit) bool {
+	isAbove := func(d *displaced) bool { return strings.HasPrefix(e.name, d.name+"/") }
+	return e.displaces != nil || e.creates && slices.ContainsFunc(p.displaced, isAbove)
+}
+
+// exchange makes that update. It comes before all other deletions, since a quota may still refuse it.
+func (p *putter) exchange() error {
+	unstaged := slices.DeleteFunc(slices.Clone(p.extras), func(e savedExtra) bool { return !e.successor.lacksRoom() })
+	if len(unstaged)+len(p.crowded.edits) == 0 || !p.isComplete() {
+		return nil
+	}
+	var batch []edit
+	for _, d := range p.displaced {
+		batch = append(batch, d.removal())
+	}
+	for e := range p.produce(func() {
+		for _, extra := range unstaged {
+			p.do(func() error { return p.deleteExtra(extra) })
+		}
+	}) {
+		batch = append(batch, e)
+	}
+	batch = append(batch, p.crowded.edits...)
+	if !p.isComplete() {
+		return nil
+	}
+	if countChanges(batch) > client.MaxChanges {
+		return &fs.PathError{Op: "put", Path: batch[len(batch)-1].name, Err: client.ErrOverQuota}
+	}
+	if err := p.apply(batch); err != nil {
+		return err
+	}
+	p.displaced = nil
+	p.crowded = crowded{}
+	return nil
+}
+
+func countChanges(batch []edit) (n int) {
+	for _, e := range batch {
+		n += len(e.changes)
+	}
+	return n
+}
+
+// leaveOutCrowded names the entries that exchange has not saved.
+func (p *putter) leaveOutCrowded() {
+	for _, e := range p.crowded.edits {
+		p.refused[e.name] = true
+		p.do(func() error { return &fs.PathError{Op: "put", Path: e.name, Err: client.ErrOverQuota} })
+	}
+	p.crowded = crowded{}
+}
