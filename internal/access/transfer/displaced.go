@@ -29,6 +29,7 @@ func (g *getter) makeWay(local string, old fs.FileInfo) error {
 	if err := g.root.Rename(local, d.aside); err != nil {
 		return err
 	}
+	g.doomed.Store(d.aside, old)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.displaced = append(g.displaced, d)
@@ -40,12 +41,23 @@ func (g *getter) settleDisplaced() {
 	for _, d := range g.displaced {
 		err := onDisk(g.observer, func() error { // even after an interruption
 			if isComplete {
-				return g.root.Remove(d.aside)
+				return g.removeAside(d)
 			}
 			return g.putBack(d)
 		})
 		g.do(func() error { return err })
 	}
+}
+
+func (g *getter) removeAside(d *displaced) error {
+	now, err := g.root.Lstat(d.aside)
+	if err == nil {
+		err = g.checkDoomed(d.aside, now)
+	}
+	if err != nil {
+		return err
+	}
+	return g.root.Remove(d.aside)
 }
 
 func (g *getter) putBack(d *displaced) error {

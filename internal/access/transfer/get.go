@@ -85,7 +85,8 @@ type getter struct {
 	*target
 	tree     *client.Subtree
 	boundary *boundary
-	madeRoot bool // the root was not there before
+	madeRoot bool     // the root was not there before
+	doomed   sync.Map // of fs.FileInfo, by path: see doom
 
 	mu        sync.Mutex
 	dirs      []madeDir // each after its parent

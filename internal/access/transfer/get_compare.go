@@ -96,7 +96,7 @@ func (g *getter) keepFile(local string, info *client.Info, old fs.FileInfo) (boo
 			if err := g.checkReplaceable(local); err != nil {
 				return err
 			}
-			if now, err := g.root.Lstat(local); err != nil || !os.SameFile(now, old) || !now.ModTime().Equal(old.ModTime()) {
+			if now, err := g.root.Lstat(local); err != nil || !isSameSave(now, old) {
 				return &fs.PathError{Op: "write", Path: g.path(local), Err: errChangedMeanwhile}
 			}
 			return cmp.Or(g.ifKept("mode", local, file.Chmod(mode)), g.ifKept("time", local, g.setModTime(local, info.ModTime)))

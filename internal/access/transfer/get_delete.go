@@ -61,6 +61,7 @@ func (g *getter) readDir(local string) ([]fs.DirEntry, error) {
 }
 
 func (g *getter) addExtra(extra localExtra) {
+	g.doom(extra.local)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.extras = append(g.extras, extra)
@@ -151,7 +152,7 @@ func (g *getter) deleteEntry(local string) (isGone bool, err error) {
 			return false, err
 		}
 	}
-	err = g.checkReplaceable(local)
+	err = cmp.Or(g.checkReplaceable(local), g.checkDoomed(local, old))
 	if err == nil && !g.DryRun {
 		err = g.root.Remove(local)
 	}
@@ -168,6 +169,9 @@ func (g *getter) emptyDir(local string, old fs.FileInfo) (isEmpty bool, err erro
 	}
 	if err := checkFolderIsNotPrivate(g.path(local)); err != nil {
 		return false, err
+	}
+	if wasHidden := old.Mode()&0o500 != 0o500; wasHidden {
+		g.doomEntries(local)
 	}
 	entries, err := g.readDir(local)
 	isEmpty = err == nil

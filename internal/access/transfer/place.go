@@ -108,7 +108,7 @@ func (t *target) explain(err error, temp, name string) error {
 	if errors.Is(err, client.ErrTampering) {
 		return lostBlock{fmt.Errorf("%s: %w", t.path(name), err)}
 	}
-	if errors.Is(err, client.ErrGarbled) || errors.Is(err, client.ErrExpired) {
+	if errors.As(err, new(*client.Error)) && concernsOneEntry(err) { // it has only the last name
 		return fmt.Errorf("%s: %w", t.path(name), err)
 	}
 	return err

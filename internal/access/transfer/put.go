@@ -33,7 +33,7 @@ type putter struct {
 
 	// Adding an entry moves its directory's time, so directories get theirs last.
 	mu    sync.Mutex
-	dirs  map[string]client.Attr
+	dirs  map[string]client.Change
 	stale map[string]bool // the directories that need it
 
 	matched   []matchedFile // see confirm
@@ -56,6 +56,9 @@ type edit struct {
 // sends nothing for entries that are already the same.
 func PutTree(ctx context.Context, c *client.Client, local, name string, options Options) error {
 	options = options.withDefaults()
+	if slices.Contains(strings.Split(name, "/"), "..") { // which Clean would hide from the client
+		return &fs.PathError{Op: "put", Path: name, Err: client.ErrInvalid}
+	}
 	name = path.Clean(name)
 	var info fs.FileInfo
 	bounds, err := fromDisk(options.Observer, func() (_ *boundary, err error) {
@@ -71,7 +74,7 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, options 
 	bounds.savingAs(name)
 	p := &putter{
 		walk: newWalk(ctx, options.Observer), Sync: options.Sync, client: c, boundary: bounds, local: strings.TrimRight(local, "/"), top: name,
-		refused: map[string]bool{}, dirs: map[string]client.Attr{}, stale: map[string]bool{},
+		refused: map[string]bool{}, dirs: map[string]client.Change{}, stale: map[string]bool{},
 	}
 	defer p.cancel()
 	if p.Delete && bounds.isInOutput() {
@@ -152,7 +155,8 @@ func (p *putter) produce(run func()) <-chan edit {
 func (p *putter) setTimes() {
 	for dir := range p.stale {
 		if dir != p.top {
-			p.queue <- edit{name: dir, changes: []client.Change{client.SetAttr(dir, p.dirs[dir])}}
+			// EnsureDir is refused if a colleague has put a file there.
+			p.queue <- edit{name: dir, changes: []client.Change{p.dirs[dir], client.EnsureDir(dir, client.Attr{})}}
 		}
 	}
 }
@@ -201,12 +205,21 @@ func (p *putter) setTop(name string, info fs.FileInfo) error {
 	if name == "/" {
 		return nil
 	}
-	_, err := p.client.Apply(p.ctx, client.SetAttr(name, AttrOf(info)))
+	_, err := p.client.Apply(p.ctx, updateDir(name, info, new(p.tree.Top())))
 	if errors.Is(err, client.ErrPermission) {
 		p.observer.Skipped(fmt.Errorf("the mode and time of %s itself: %w", name, client.ErrPermission))
 		return nil
 	}
 	return err
+}
+
+// updateDir gives old, and no other directory, the attributes of a local one. A mode that is right is not set again, since a colleague may change it meanwhile.
+func updateDir(name string, info fs.FileInfo, old *client.Info) client.Change {
+	attr := AttrOf(info)
+	if *attr.Mode == old.Mode&modeBits {
+		attr.Mode = nil
+	}
+	return client.SetAttr(name, attr).IfID(old.ID)
 }
 
 // apply makes one update of a batch.
@@ -335,7 +348,9 @@ func (p *putter) keep(name string, info fs.FileInfo, old *client.Info) {
 		own.ModTime = info.ModTime()
 		e = p.creation(name, info, old, client.Recreate(name, own))
 	}
-	if !old.IsDir() {
+	if old.IsDir() {
+		e.changes[0] = updateDir(name, info, old)
+	} else {
 		e.basis = &basis{seen: old, demand: sameContents}
 	}
 	p.queue <- e
@@ -358,8 +373,12 @@ func (p *putter) putDir(relative string, info fs.FileInfo, old *client.Info) err
 	if err != nil {
 		return err
 	}
+	setTime := client.SetAttr(name, client.Attr{ModTime: new(info.ModTime())})
+	if old != nil && old.IsDir() {
+		setTime = setTime.IfID(old.ID)
+	}
 	p.mu.Lock()
-	p.dirs[name] = AttrOf(info)
+	p.dirs[name] = setTime
 	p.mu.Unlock()
 	unmet := map[string]*client.Info{}
 	if old != nil && old.Mode.IsDir() {

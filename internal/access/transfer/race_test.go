@@ -92,3 +92,62 @@ func TestAPutDeletesNothingIfADirectorysSuccessorIsRefused(t *testing.T) {
 	}
 	tree.expectFiles("extra=old large/f=old small/f=old")
 }
+
+func TestAGetDeletesNoFileThatIsSavedMeanwhile(t *testing.T) {
+	_, tree, _ := newSavedTree(t, "fetched", "old")
+	out := t.TempDir()
+	writeFiles(t, out, "edited", "old", "extra/edited", "old", "extra/idle", "old")
+	must(t, os.Link(filepath.Join(out, "extra/idle"), filepath.Join(out, "extra/link")))
+	saved := []string{"edited", "extra/edited", "extra/new"}
+	edit := interloper{act: sync.OnceFunc(func() {
+		for _, name := range saved {
+			if err := os.WriteFile(filepath.Join(out, name), []byte("new"), 0o644); err != nil {
+				t.Error(err)
+			}
+		}
+	})}
+	view, err := tree.client.View(t.Context())
+	must(t, err)
+	got := tree.run(Sync{Delete: true}, func(o Options) error {
+		o.Observer = edit
+		return GetTree(t.Context(), tree.client, view, tree.name, out, o)
+	})
+	got.expectChanges("create fetched", "delete extra/idle", "delete extra/link")
+	if got.err == nil {
+		t.Error("a get that could not delete a file succeeds")
+	}
+	for _, name := range saved {
+		if text, err := os.ReadFile(filepath.Join(out, name)); string(text) != "new" {
+			t.Errorf("%s holds %q: %v", name, text, err)
+		}
+	}
+}
+
+func TestAPutSetsADirectorysAttributesOnNothingElse(t *testing.T) {
+	lab, tree, src := newSavedTree(t, "closed/f", "old", "swapped/f", "old")
+	writeFiles(t, src, "closed/f", "new", "new/f", "new", "swapped/f", "new")
+	bob := lab.Client("bob")
+	private := client.Attr{Mode: new(os.FileMode(0o700))}
+	after := map[string][]client.Change{
+		"closed/f":  {client.SetAttr("/t", private), client.SetAttr("/t/closed", private)},
+		"new/f":     {client.RemoveAll("/t/new"), client.Write("/t/new", nil, private)},
+		"swapped/f": {client.RemoveAll("/t/swapped"), client.Mkdir("/t/swapped", private)},
+	}
+	interfere := func(saved Change) {
+		if changes := after[saved.Path]; changes != nil {
+			if _, err := bob.Apply(t.Context(), changes...); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	err := PutTree(t.Context(), tree.client, src, tree.name, Options{Sync: Sync{Report: interfere}})
+	if err == nil || !strings.Contains(err.Error(), "left out 2 ") {
+		t.Errorf("a put that lost two directories ends with %v", err)
+	}
+	for name, mayGetTime := range map[string]bool{"/t": true, "/t/closed": true, "/t/new": false, "/t/swapped": false} {
+		info, err := bob.Stat(t.Context(), name)
+		if err != nil || info.Mode.Perm() != 0o700 || !mayGetTime && info.ModTime.Unix() == 1e9 {
+			t.Errorf("%s has mode %v and time %v: %v", name, info.Mode, info.ModTime, err)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package transfer
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// A local file has no history, so a get deletes only the version for which it chose to.
+
+// doom records an entry that is to be deleted, and all that can be seen below it. Errors are left to deleteEntry.
+func (g *getter) doom(local string) {
+	if g.boundary.check(local) != nil {
+		return
+	}
+	info := g.lstat(local)
+	if info == nil || !g.deletes(local, info.IsDir()) {
+		return
+	}
+	g.doomed.Store(local, info)
+	if info.IsDir() {
+		g.doomEntries(local)
+	}
+}
+
+func (g *getter) doomEntries(local string) {
+	entries, _ := fromDisk(g.observer, func() ([]fs.DirEntry, error) { return g.readDir(local) })
+	for _, e := range entries {
+		if g.ctx.Err() == nil {
+			g.doom(filepath.Join(local, e.Name()))
+		}
+	}
+}
+
+// checkDoomed fails for a file that has been saved at local since doom looked there.
+func (g *getter) checkDoomed(local string, now fs.FileInfo) error {
+	if seen, ok := g.doomed.Load(local); now.IsDir() || ok && isSameSave(now, seen.(fs.FileInfo)) {
+		return nil
+	}
+	return &fs.PathError{Op: "delete", Path: g.path(local), Err: errChangedMeanwhile}
+}
+
+// isSameSave ignores the time of change, which the removal of another name moves.
+func isSameSave(a, b fs.FileInfo) bool {
+	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}
