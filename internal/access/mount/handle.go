@@ -27,6 +27,8 @@ type handle struct {
 	flushed time.Time
 	// closeFailed is set if that close has reported a loss.
 	closeFailed bool
+	// outlivedLock is set if it was open when a lock let other machines in: see lateedit.go.
+	outlivedLock bool
 	// appends is set if it was opened for writing with O_APPEND.
 	appends bool
 	// direct is set if it appends, or was opened only to write to content that is there. Such a handle bypasses

@@ -39,9 +39,10 @@ type lockKey struct {
 // A fileLock is what one owner holds. But for key, shared and inUse, which never
 // change, and forfeited, it is guarded by fileSystem.mu.
 type fileLock struct {
-	key    lockKey
-	serial uint64
-	shared *client.Lock
+	key     lockKey
+	serial  uint64
+	askedAt uint64 // a size of the history from before it was granted
+	shared  *client.Lock
 	// inUse is held in part by each update that the lock fences, and in whole to unlock.
 	inUse *semaphore.Weighted
 
@@ -63,6 +64,13 @@ type fileLock struct {
 	dropped []*node
 	// outdated is set once it is lost, and its node is known not to show the newest version.
 	outdated bool
+	openers  []uint32  // the threads that have opened the handles through which it was taken
+	firstMet time.Time // see lostLockGrace
+}
+
+// isExclusive reports whether some range of l is. The caller holds mu.
+func (l *fileLock) isExclusive() bool {
+	return slices.ContainsFunc(l.ranges, func(r client.Range) bool { return r.Exclusive })
 }
 
 func (l *fileLock) lost() bool {
@@ -322,7 +330,14 @@ func (f *fileSystem) awaitEarlierUnlocks(ctx context.Context, n *node, in *fuse.
 // awaitUnlocks waits until no unlock of l is under way. The caller holds mu, which is
 // let go of meanwhile.
 func (f *fileSystem) awaitUnlocks(ctx context.Context, l *fileLock) error {
-	for l.unlocks > 0 && ctx.Err() == nil {
+	f.awaitLocks(ctx, func() bool { return l.unlocks == 0 })
+	return ctx.Err()
+}
+
+// awaitLocks waits for locks to be released until a condition holds, and reports whether it does.
+// The caller holds mu, which is let go of meanwhile.
+func (f *fileSystem) awaitLocks(ctx context.Context, holds func() bool) bool {
+	for !holds() && ctx.Err() == nil {
 		released := f.lockReleased
 		f.mu.Unlock()
 		select {
@@ -331,7 +346,7 @@ func (f *fileSystem) awaitUnlocks(ctx context.Context, l *fileLock) error {
 		}
 		f.mu.Lock()
 	}
-	return ctx.Err()
+	return holds()
 }
 
 // identify sees to it that an open file has an entry, whose ID can name its locks.
@@ -385,12 +400,13 @@ func (f *fileSystem) showNewest(ctx context.Context, n *node) error {
 
 // useLock returns the lock that a request is about. The caller must call doneWith.
 func (f *fileSystem) useLock(n *node, in *fuse.LkIn) *fileLock {
+	known := f.client.Status().Head.Size
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	key := keyFor(n, in)
 	l := f.locks[key]
 	if l == nil {
-		l = &fileLock{key: key, serial: f.next(), inUse: semaphore.NewWeighted(wholeGate), through: map[uint64][]client.Range{}}
+		l = &fileLock{key: key, serial: f.next(), askedAt: known, inUse: semaphore.NewWeighted(wholeGate), through: map[uint64][]client.Range{}}
 		l.shared = f.client.NewLock(n.path(), n.info.ID, key.kind)
 		f.locks[key] = l
 	}
@@ -587,6 +603,7 @@ func (f *fileSystem) take(ctx context.Context, l *fileLock, r client.Range, hand
 		stillHeld := local || len(uncovered(r, l.shared.Ranges())) == 0
 		if err == nil && stillHeld && !f.isBlocked(n, l, r) {
 			l.add(r, handle)
+			l.openers = appendNew(l.openers, f.handles[handle].opener)
 			l.local = local
 			f.wakeLockWaiters() // A downgrade releases too.
 			return nil, nil
@@ -735,6 +752,9 @@ func (f *fileSystem) release(l *fileLock, ranges []client.Range) error {
 		for _, part := range given {
 			l.remove(part)
 		}
+	}
+	if l.lost() && len(l.ranges) == 0 {
+		f.lostReleased.Add(1)
 	}
 	l.unlocks--
 	f.forgetIfEmpty(l)

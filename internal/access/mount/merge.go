@@ -243,7 +243,11 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 		if err != nil {
 			return err
 		}
-		if d.mayReplace(&newest) {
+		undoesHolder, err := f.undoesNextHolder(ctx, n, &newest)
+		if err != nil {
+			return err
+		}
+		if d.mayReplace(&newest) && !undoesHolder {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			d.replaces = &newest
@@ -286,7 +290,12 @@ func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*
 	if err := f.findFencedWrite(ctx, n, &info); err != nil {
 		return nil, err
 	}
-	switch {
+	switch undoesHolder, err := f.undoesNextHolder(ctx, n, &info); {
+	case err != nil:
+		return nil, err
+	case undoesHolder:
+		f.keepCopy(n, errOvertakenDraft)
+		return nil, errOvertakenDraft
 	case n.isNew && d.nameless && d.positioned:
 		return nil, errOvertakenDraft
 	case d.isCutOvertaken(&info):

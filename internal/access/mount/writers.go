@@ -44,8 +44,9 @@ type authorship struct {
 	owners  []uint64    // their processes, as author has them
 	handles []uint64    // through which they have
 	givenUp []uint64    // the handles whose last close has failed to save it
-	fences  []*fileLock // the locks that the mount held meanwhile
+	fences  []*fileLock // the locks that they are known to have worked under: see worksUnder
 	holders []*fileLock // those of them whose own processes have changed it
+	lapsed  []*fileLock // the locks that may have been lost when it was begun: see checkLapses
 	// isDated is set if a program has chosen the file's mtime since the last write.
 	isDated bool
 	// employers are the fences whose processes' descendants have changed it.
@@ -91,6 +92,9 @@ func deleteItem[T comparable](list []T, item T) []T {
 func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d := n.draft
 	by := authorOf(ctx)
+	if len(d.threads) == 0 {
+		d.lapsed = lapsedAmong(by.locks)
+	}
 	d.threads = appendNew(d.threads, by.thread)
 	d.owners = appendNew(d.owners, by.owner)
 	d.mapped = d.mapped || by.mapped
@@ -103,11 +107,16 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 		if !slices.Contains(d.holders, l) && (kernel.Thread(by.thread).IsIn(l.pid) || by.mapped && f.mayHaveMapped(l, n)) {
 			d.holders = append(d.holders, l)
 		}
-		isKnown := by.mapped || slices.Contains(d.holders, l) || slices.Contains(d.employers, l)
-		if !isKnown && f.employs(l, func() []uint32 { return d.lineageOf(by.thread) }) {
-			d.employers = append(d.employers, l)
+		isKin := slices.Contains(d.holders, l) || slices.Contains(d.employers, l)
+		if !isKin && !by.mapped && l.isKin(d.lineageOf(by.thread)) {
+			isKin = true
+			if l.isExclusive() {
+				d.employers = append(d.employers, l)
+			}
 		}
-		d.fences = appendNew(d.fences, l)
+		if isKin || by.mapped || l.key.file == n.lockedAs() {
+			d.fences = appendNew(d.fences, l)
+		}
 	}
 	d.locked = d.locked || f.isLocked(n)
 	if d.locked || len(d.fences) > 0 {

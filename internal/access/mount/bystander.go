@@ -1,0 +1,109 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
+)
+
+// A program that is not known to work under a lost lock may do so all the same, so nothing of its is saved
+// while that is held. But its call need not fail. It waits: a holder that lets go before the call has
+// returned cannot have relied on it. One that does wait for it never lets go, and then the call fails.
+// See journal/a-lost-lock-drops-a-bystanders-writes.md.
+
+// lostLockGrace is how long calls wait for one lost lock to be released, from when the first of them met it.
+const lostLockGrace = 10 * time.Second
+
+// isKin reports whether a process with some ancestors descends from one that has taken l, or has opened
+// its file for that, as a shell does. Processes that the mount cannot see all count as one. The caller holds mu.
+func (l *fileLock) isKin(lineage []uint32) bool {
+	isAncestor := func(opener uint32) bool { return slices.ContainsFunc(lineage, kernel.Thread(opener).IsIn) }
+	return slices.Contains(lineage, l.pid) || slices.ContainsFunc(l.openers, isAncestor)
+}
+
+// A lockTest reports whether some work is known to be done under a lock. Its caller holds mu.
+type lockTest func(*fileLock) bool
+
+// worksUnder returns the lockTest of a request for n. Anybody may have written a mapping's pages.
+func (by author) worksUnder(n *node) lockTest {
+	lineage := sync.OnceValue(kernel.Thread(by.thread).Lineage)
+	return func(l *fileLock) bool { return by.mapped || l.key.file == n.lockedAs() || l.isKin(lineage()) }
+}
+
+// isDraftUnder is the lockTest of a save of n.
+func (n *node) isDraftUnder(l *fileLock) bool {
+	return n.draft == nil || n.draft.lostItsLock() || l.key.file == n.lockedAs() || n.draft.wasWrittenBy(l.pid)
+}
+
+// graceLeft returns how much longer calls may wait for l, which is lost. The caller holds mu.
+func (l *fileLock) graceLeft() time.Duration {
+	if l.firstMet.IsZero() {
+		l.firstMet = time.Now()
+	}
+	return lostLockGrace - time.Since(l.firstMet)
+}
+
+// withoutAwaited leaves out the lost locks that a save would wait for. They need not refuse what only goes into a draft.
+func (f *fileSystem) withoutAwaited(locks []*fileLock, isUnder lockTest) []*fileLock {
+	return slices.DeleteFunc(locks, func(l *fileLock) bool {
+		if !l.lost() {
+			return false
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return !isUnder(l) && l.graceLeft() > 0
+	})
+}
+
+// outlastLostLocks repeats an attempt that other programs' lost locks have failed, once those are released.
+func (f *fileSystem) outlastLostLocks(ctx context.Context, isUnder lockTest, attempt func() error) error {
+	for {
+		released := f.lostReleased.Load()
+		before := f.heldLocks()
+		err := attempt()
+		if !errors.Is(err, client.ErrLockLost) || errors.Is(err, client.ErrMayApply) {
+			return err
+		}
+		locks := append(before, f.heldLocks()...)
+		if !slices.ContainsFunc(locks, (*fileLock).lost) {
+			learnOfLosses(ctx, locks, lostLockGrace) // A refusal can come before the device knows which lock it has lost.
+		}
+		for _, l := range locks {
+			if l.lost() && !f.awaitLostLock(ctx, l, isUnder) {
+				return cmp.Or(ctx.Err(), err)
+			}
+		}
+		if f.lostReleased.Load() == released {
+			return err
+		}
+	}
+}
+
+// learnOfLosses waits, up to a limit, until each of some locks is known to be held or lost.
+func learnOfLosses(ctx context.Context, locks []*fileLock, limit time.Duration) {
+	ctx, stop := context.WithTimeout(ctx, limit)
+	defer stop()
+	for _, l := range locks {
+		_ = l.shared.Confirm(ctx) // The caller asks l.
+	}
+}
+
+// awaitLostLock reports whether l is another program's, and was released in time.
+func (f *fileSystem) awaitLostLock(ctx context.Context, l *fileLock, isUnder lockTest) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if isUnder(l) {
+		return false
+	}
+	grace, stop := context.WithTimeout(ctx, l.graceLeft())
+	defer stop()
+	return f.awaitLocks(grace, func() bool { return len(l.ranges) == 0 })
+}

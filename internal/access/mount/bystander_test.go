@@ -1,0 +1,101 @@
+//go:build linux
+
+package mount_test
+
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// A bystanding is two machines, on the first of which a child of the test holds a lock. The test's own process is a stranger to that.
+type bystanding struct {
+	first   *mounted
+	a, b    string
+	release func()
+}
+
+func newBystanding(t *testing.T) bystanding {
+	needTools(t, "flock")
+	c := startProcesses(t, 1)
+	first := startMount(t, c.Home("alice"))
+	s := bystanding{first: first, a: first.dir, b: startMount(t, c.Home("bob")).dir}
+	run(t, s.b, `touch lock; for f in one two three four; do printf .... >$f; done`)
+	finish := startJob(t, s.a, `exec 9<lock; flock 9; pause; flock -u 9`)
+	s.release = func() { check(t, finish()) }
+	return s
+}
+
+func TestAStrangersCallsWaitForALostLockToBeReleased(t *testing.T) {
+	s := newBystanding(t)
+	log := open(t, s.a+"/one", os.O_WRONLY|os.O_APPEND)
+	edited := open(t, s.a+"/two", os.O_RDWR)
+	takeFromPaused(t, s.first, s.b+"/lock", func() {})
+	wantErr(t, os.Chmod(s.a+"/lock", 0o600), unix.EIO) // So the mount knows of its loss.
+
+	_, err := log.WriteString("more")
+	check(t, err)
+	writeAt(t, edited, "ed", 0)
+	calls := []func() error{log.Sync, edited.Close, func() error { return os.Mkdir(s.a+"/dir", 0o755) }}
+	results := make(chan error, len(calls))
+	for _, call := range calls {
+		go func() { results <- call() }()
+	}
+	for range 20 {
+		wantFile(t, s.b+"/one", "....")
+		wantFile(t, s.b+"/two", "....")
+	}
+	s.release()
+	for range calls {
+		check(t, <-results)
+	}
+	wantFile(t, s.b+"/one", "....more")
+	wantFile(t, s.b+"/two", "ed..")
+	check(t, os.Remove(s.b+"/dir"))
+}
+
+func TestAWorkerThatBeginsAfterTheLossReplacesNothingOfTheNextHolders(t *testing.T) {
+	s := newBystanding(t)
+	takeFromPaused(t, s.first, s.b+"/lock", func() { write(t, s.b+"/one", "Bobs") })
+	late := open(t, s.a+"/one", os.O_RDWR)
+	_, refusal := late.WriteAt([]byte("late"), 0)
+	s.release()
+	if late.Close() == nil && refusal == nil {
+		t.Error("the worker has heard of no loss")
+	}
+	wantFile(t, s.b+"/one", "Bobs")
+}
+
+func TestAnEditThatOutlivesALockUndoesNothingOfTheNextHolders(t *testing.T) {
+	needTools(t, "dd")
+	s := newBystanding(t)
+	files := map[string]*os.File{}
+	for _, name := range []string{"one", "two", "three"} {
+		files[name] = open(t, s.a+"/"+name, os.O_RDWR)
+	}
+	mapped := open(t, s.a+"/four", os.O_RDWR)
+	// It starts now, since a new process closes its copies of the descriptors, which saves them.
+	nextHolder := startJob(t, s.b, `pause; exec 9<lock; flock 9
+		edit() { printf B | dd of=$1 bs=1 seek=$2 conv=notrunc status=none; }
+		edit one 0; edit two 3; printf Bobs >three; edit four 0`)
+	for _, file := range files {
+		writeAt(t, file, "A", 0)
+	}
+	memory, err := unix.Mmap(int(mapped.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	copy(memory, "A")
+	s.release()
+	wantFile(t, s.b+"/one", "....")
+	check(t, nextHolder())
+
+	wantErr(t, files["one"].Close(), unix.EIO)
+	wantFile(t, s.b+"/one", "B...")
+	check(t, files["two"].Close())
+	wantFile(t, s.b+"/two", "A..B")
+	wantErr(t, files["three"].Close(), unix.EIO)
+	wantFile(t, s.b+"/three", "Bobs")
+	check(t, unix.Munmap(memory))
+	wantErr(t, mapped.Close(), unix.EIO)
+	wantFile(t, s.b+"/four", "B...")
+}

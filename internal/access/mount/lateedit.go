@@ -1,0 +1,117 @@
+//go:build linux
+
+package mount
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// An unlock leaves the edits of unrelated programs unsaved, or it would show their files half written. Yet such a program
+// may have worked for the holder. So an edit that has outlived a lock is late: it fails rather than undo what
+// another machine has saved under a lock since. See journal/unlock-does-not-save-a-childs-file.md.
+
+// noteLateEdits comes before l lets other machines in.
+func (f *fileSystem) noteLateEdits(l *fileLock) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !l.isExclusive() && !l.lost() {
+		return
+	}
+	for id, h := range f.handles {
+		if h.writes {
+			h.outlivedLock = true
+			f.handles[id] = h
+			h.node.isLate = h.node.draft != nil
+		}
+	}
+}
+
+// hasLateEdit reports whether n's draft is such an edit. A mapping's pages may be as old as their handle. The caller holds n's lock.
+func (f *fileSystem) hasLateEdit(n *node) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	d := n.draft
+	isEdit := d.positioned && !d.isBare() && !d.isRewrite() && !n.isNew
+	hasLatePages := d.mapped && slices.ContainsFunc(d.handles, func(id uint64) bool { return f.handles[id].outlivedLock })
+	return isEdit && !d.locked && (n.isLate || hasLatePages)
+}
+
+// undoesNextHolder reports whether n's draft is late, and saving it would undo a part of a newer
+// version that was saved under a lock. The caller holds n's lock.
+func (f *fileSystem) undoesNextHolder(ctx context.Context, n *node, newer *client.Info) (bool, error) {
+	d := n.draft
+	base := d.base.Info()
+	if newer.Tree == base.Tree || !f.hasLateEdit(n) {
+		return false, nil
+	}
+	then, now := saveCountsOf(&base), saveCountsOf(newer)
+	switch {
+	case now.Edits != then.Edits: // The draft would be laid over it.
+		return differIn(ctx, d.base, f.client.OpenInfo(*newer), d.written)
+	case now.Appends != then.Appends || f.isBehind(n):
+		return false, nil
+	}
+	return f.mayBeFencedSince(ctx, n, &base)
+}
+
+// mayBeFencedSince reports false if the history shows that no write of n's file since a version was under a fence.
+func (f *fileSystem) mayBeFencedSince(ctx context.Context, n *node, old *client.Info) (bool, error) {
+	reached := false
+	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
+		reached = v.Info != nil && v.Info.Tree == old.Tree
+		isFenced := v.Fenced && v.Action == "write"
+		return v.Info != nil && !reached && !isFenced
+	})
+	return !reached, err
+}
+
+// lapsedAmong returns the locks that another machine may have by now.
+func lapsedAmong(locks []*fileLock) []*fileLock {
+	return slices.DeleteFunc(slices.Clone(locks), func(l *fileLock) bool { return l.shared.Held() })
+}
+
+// checkLapses comes before a save. A draft that was begun after a lock had gone may start from the next holder's
+// version, and yet rest on what was read before that. It fails if there is such a version. The caller holds n's lock.
+func (f *fileSystem) checkLapses(ctx context.Context, n *node) error {
+	d := n.draft
+	oldest := slices.IndexFunc(d.lapsed, (*fileLock).lost)
+	if oldest < 0 || !d.positioned || d.locked || n.isNew {
+		return nil
+	}
+	status := f.client.Status()
+	var overtaken bool
+	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
+		isLater := v.Epoch > d.lapsed[oldest].askedAt
+		isOwn := v.User == status.User && v.Device == status.Device
+		overtaken = isLater && v.Fenced && !isOwn
+		return isLater && !overtaken
+	})
+	if overtaken {
+		return client.ErrLockLost
+	}
+	return err
+}
+
+// differIn reports whether two versions have other bytes somewhere in some extents. What lies beyond an end counts as zeros.
+func differIn(ctx context.Context, a, b *client.File, extents []client.Extent) (bool, error) {
+	for _, e := range extents {
+		for at := e.Start; at < e.End; at += draftMemory {
+			var parts [2][]byte
+			for i, version := range []*client.File{a, b} {
+				parts[i] = make([]byte, min(e.End-at, draftMemory))
+				if _, err := version.ReadAt(ctx, parts[i], at); err != nil && err != io.EOF {
+					return false, err
+				}
+			}
+			if !bytes.Equal(parts[0], parts[1]) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
