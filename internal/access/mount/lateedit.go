@@ -4,6 +4,7 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -70,9 +71,15 @@ func (f *fileSystem) mayBeFencedSince(ctx context.Context, n *node, old *client.
 	return !reached, err
 }
 
-// lapsedAmong returns the locks that another machine may have by now.
-func lapsedAmong(locks []*fileLock) []*fileLock {
-	return slices.DeleteFunc(slices.Clone(locks), func(l *fileLock) bool { return l.shared.Held() })
+// lapsedLocks returns the locks that programs take for theirs, and that another machine may have by now. The caller holds mu.
+func (f *fileSystem) lapsedLocks() (lapsed []*fileLock) {
+	for _, l := range f.locks {
+		if len(l.ranges) > 0 && !l.local && !l.shared.Held() {
+			lapsed = append(lapsed, l)
+		}
+	}
+	slices.SortFunc(lapsed, func(a, b *fileLock) int { return cmp.Compare(a.askedAt, b.askedAt) })
+	return lapsed
 }
 
 // checkLapses comes before a save. A draft that was begun after a lock had gone may start from the next holder's

@@ -93,7 +93,7 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d := n.draft
 	by := authorOf(ctx)
 	if len(d.threads) == 0 {
-		d.lapsed = lapsedAmong(by.locks)
+		d.lapsed = f.lapsedLocks()
 	}
 	d.threads = appendNew(d.threads, by.thread)
 	d.owners = appendNew(d.owners, by.owner)
