@@ -1,17 +1,31 @@
-# A lost lock drops a bystander's writes
+# A lost lock dropped a bystander's writes
 
-Date: 2027-01-09. Status: open, but the bytes are kept.
+Date: 2027-01-09. Status: fixed, unless the holder keeps its lost lock for over ten seconds.
 
-**How it showed.** An independent reading of the documents listed it. When one program loses a lock, other programs on its mount get `EIO`, and their unsaved writes are dropped.
-The mounts' recorder had come to excuse that. It now counts those calls under a rule of their own, which fails.
+**How it showed.** An independent reading of the documents listed it. When one program lost a lock, other programs on its mount got `EIO`, and their unsaved writes were dropped.
+The mounts' recorder had come to excuse that. It now counts those calls under a rule of their own: 52 of 16,013 with seed 5301, before the fix.
 
-**Cause.** [Every update is fenced by all of the mount's locks](fencing-the-whole-mount.md).
+**Cause.** [Every update is fenced by all of the mount's locks](fencing-the-whole-mount.md). A holder can have any process work for it, such as a build server that it reaches through a socket.
+That worker sends the mount just the requests that a stranger would, and has the same ancestors. We concluded that both must fail. That was wrong: neither may be *saved* while the lock is held.
 
-**What was done.** A draft that no holder and no descendant of one has written is copied to `unsaved/` in the home before it is dropped, if there is room. The recorder takes no excuse from such copies.
+| option | |
+| --- | --- |
+| Take back a lock that nobody else has held | Gains nothing. A lock that has only lapsed is renewed already, and is lost only to another taker. |
+| Take it back if the taker changed nothing | Not built. The taker may have read half of the holder's work, and two holders have then overlapped. |
+| Save a stranger's file at once, on condition of its version | Not built. A worker would go on with a transaction in files that the next holder has not reached yet. |
+| **Have the stranger's call wait until the holder lets go** | Chosen. |
 
-**Why the rest stays.** A holder can have any process work for it, such as a build server that it reaches through a socket. That worker sends the mount just the requests that a stranger would, and has the same ancestors.
-Saving the stranger's file therefore saves the worker's, after the next holder has begun. An error is better than that loss.
+**Fix.** A holder that lets go while a call is pending cannot have relied on that call: on a local disk too it could have come after the unlock. So such a call waits, and is then repeated.
+A holder that does wait for its worker never lets go. After ten seconds the call fails as before, and the draft is copied to `unsaved/`.
+The lock's own process, its descendants, writers of the locked file, and pages of a mapping, which have no author, fail at once.
 
-The same holds for `rewrite-fails-for-a-strangers-lock`. Letting the later `close` win there would silently replace what such a worker had saved under the lock.
+A `write` only goes into the draft, and does not wait: the kernel holds a page for it that the unlock may need. A draft that is still open at the unlock is
+[late](unlock-does-not-save-a-childs-file.md), as after any unlock. One that was begun after the lock had lapsed may start from the next holder's version, and yet rest on an older read.
+So it fails if another device has saved its file under a fence since the lock was asked for.
 
-**Tests.** The scenario `lost-lock-keeps-a-bystanders-writes-in-the-home`. `lost-lock-fails-a-bystanders-close` is expected to fail.
+**Cost.** An unrelated worker hears of the loss ten seconds later. So does a stranger, if its waiting call holds something that the holder needs, such as the kernel's lock on a directory.
+
+**Why the rest stays.** Waiting for ever would hang every holder that has a worker, with no error to anybody. Commands such as `put` do not wait.
+
+**Tests.** `lost-lock-fails-a-bystanders-close`, `TestAStrangersCallsWaitForALostLockToBeReleased` and `TestAWorkerThatBeginsAfterTheLossReplacesNothingOfTheNextHolders`.
+`TestAStrangerSavesNothingUntilALostLockIsReleased` is unchanged, and demands the failure after the wait.
