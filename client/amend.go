@@ -34,6 +34,8 @@ type draft struct {
 	isPart bool
 	// evenIfSame has the amendment made although it changes nothing.
 	evenIfSame bool
+	// fences are the serial numbers of the holds that it rests on.
+	fences []uint32
 	// root signs the draft's charter, if that is new.
 	root *Root
 	// amendments returns those that led to before. A stolen key can make every zone need them.
@@ -153,7 +155,7 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 	case d.repeatable:
 		fitting = min(fitting, c.keys.grantsPerRequest)
 	}
-	return device.Draft{Edits: edits, Grants: d.grants[:fitting]}, d.grants[fitting:], nil
+	return device.Draft{Edits: edits, Grants: d.grants[:fitting], Fences: d.fences}, d.grants[fitting:], nil
 }
 
 // editAsAdmin changes the policy in one step. If another administrator gets in first,

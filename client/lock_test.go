@@ -264,3 +264,25 @@ func TestAFenceIsNotMistakenForAnotherHold(t *testing.T) {
 	bob.ok(own.TryLock(bob.ctx, exclusive))
 	bob.is(bob.try(bob.file("/f", "1").Under(theirs)), client.ErrLockLost)
 }
+
+func TestSnapshotsChangeOnlyWhileTheirFencesHold(t *testing.T) {
+	cluster, _, bob := start(t, 1)
+	alice, cable := onCable(t, cluster, "alice")
+	alice.apply(alice.file("/f", ""))
+	held := alice.lockOf("/f")
+	alice.ok(held.TryLock(alice.ctx, exclusive))
+	fenced := client.WithFences(alice.ctx, func(context.Context) ([]client.Fence, func(), error) {
+		return []client.Fence{held}, func() {}, nil
+	})
+	now, err := alice.ViewOf(alice.ctx)
+	alice.ok(err)
+	alice.ok(alice.AddSnapshot(fenced, "kept", now))
+
+	cable.cut(true)
+	bob.ok(bob.lockOf("/f").Lock(bob.ctx, exclusive))
+	cable.cut(false)
+	alice.is(alice.RemoveSnapshot(fenced, "kept"), client.ErrLockLost)
+	_, err = bob.ViewSnapshot(bob.ctx, "kept")
+	bob.ok(err)
+	alice.ok(alice.RemoveSnapshot(alice.ctx, "kept"))
+}

@@ -89,7 +89,7 @@ func (c *Client) AddSnapshot(ctx context.Context, name string, v *View) error {
 	if err != nil {
 		return fail("snapshot", name, err)
 	}
-	return c.editAsAdmin(ctx, "snapshot", name, func(d *draft) error {
+	return c.editUnderFences(ctx, "snapshot", name, func(d *draft) error {
 		if d.snapshot(name) != nil {
 			return ErrExist
 		}
@@ -105,13 +105,31 @@ func (c *Client) AddSnapshot(ctx context.Context, name string, v *View) error {
 
 // RemoveSnapshot lets a snapshot's state expire. For administrators.
 func (c *Client) RemoveSnapshot(ctx context.Context, name string) error {
-	return c.editAsAdmin(ctx, "remove snapshot", "", func(d *draft) error {
+	return c.editUnderFences(ctx, "remove snapshot", "", func(d *draft) error {
 		s := d.snapshot(name)
 		if s == nil || name == "" {
 			return noSnapshot(name)
 		}
 		*s = format.Snapshot{ID: s.ID}
 		return nil
+	})
+}
+
+// editUnderFences is editAsAdmin under what [WithFences] asks for. Other amendments take none: a lost lock must not hold up a revocation.
+func (c *Client) editUnderFences(ctx context.Context, op, subject string, edit func(*draft) error) error {
+	fenced, done, err := addFences(ctx, []Change{{op: op, path: subject}})
+	if err != nil {
+		return err
+	}
+	defer done()
+	under, err := c.fencesOf(fenced)
+	if err != nil {
+		return err
+	}
+	// Asking the source again before done is called could wait behind an unlock for ever.
+	return c.editAsAdmin(WithFences(ctx, nil), op, subject, func(d *draft) error {
+		d.fences = under.serials
+		return edit(d)
 	})
 }
 

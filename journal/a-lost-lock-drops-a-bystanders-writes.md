@@ -17,7 +17,7 @@ That worker sends the mount just the requests that a stranger would, and has the
 
 **Fix.** A holder that lets go while a call is pending cannot have relied on that call: on a local disk too it could have come after the unlock. So such a call waits, and is then repeated.
 A holder that does wait for its worker never lets go. After ten seconds the call fails as before, and the draft is copied to `unsaved/`.
-The lock's own process, its descendants, writers of the locked file, and pages of a mapping, which have no author, fail at once.
+The lock's own process, its descendants, and writers of the locked file fail at once. Pages of a mapping have no author, and do so unless only strangers have the file open.
 
 A `write` only goes into the draft, and does not wait: the kernel holds a page for it that the unlock may need. A draft that is still open at the unlock is
 [late](unlock-does-not-save-a-childs-file.md), as after any unlock. One that was begun after the lock had lapsed may start from the next holder's version, and yet rest on an older read.

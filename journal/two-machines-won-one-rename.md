@@ -12,6 +12,6 @@ fails with `ESTALE`, on which the kernel starts the call again. If the kernel al
 **What failed.** Remembering only the last thread loses to any `stat` in between. Answering with a second node needs no error, but `inotify_add_watch` also looks up and uses nothing,
 and its directory then had two inodes (`renamed-entry-gets-a-second-inode`).
 
-**Left.** Threads outside the mount's PID namespace have no numbers. One of them can use up another's error, if the new name existed before. A call of theirs that meets two entries which were both looked up, and renamed, in the last 5 s can get `ESTALE`. For other threads one refusal voids all earlier lookups (`rename-of-two-renamed-files-fails-with-estale`).
+**Left.** Threads outside the mount's PID namespace have no numbers. One of them can use up another's error, if the new name existed before. The guard also [refused other calls](the-guard-of-renames-refused-other-calls.md).
 
 **Tests.** `two-machines-both-win-one-rename`, `TestTheSecondLookupOfARenameThatHasLostStartsItAgain`.

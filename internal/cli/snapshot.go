@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount"
 )
 
 func init() { register(groupHistory, newSnapshot) }
@@ -23,9 +22,6 @@ func newSnapshot(a *app) *cobra.Command {
 	add := a.policyCommand("add NAME", "Keep the tree as it is now, or as it was; prints the epoch", "snapshot add release-1.4", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
 			v, err := view(ctx, c, a.at, "/")
-			if err == nil {
-				err = a.confirmLocks(ctx)
-			}
 			if err == nil {
 				err = c.AddSnapshot(ctx, args[0], v)
 			}
@@ -53,9 +49,6 @@ func newSnapshot(a *app) *cobra.Command {
 		})
 	remove := a.policyCommand("remove NAME", "Let a snapshot's state expire", "snapshot remove release-1.4", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
-			if err := a.confirmLocks(ctx); err != nil {
-				return err
-			}
 			return c.RemoveSnapshot(ctx, args[0])
 		})
 	cmd := &cobra.Command{
@@ -65,12 +58,4 @@ func newSnapshot(a *app) *cobra.Command {
 	}
 	cmd.AddCommand(add, list, remove)
 	return cmd
-}
-
-// confirmLocks fails while a mount on this home has lost a lock.
-func (a *app) confirmLocks(ctx context.Context) error {
-	if host := a.mounted.Load(); host != nil {
-		return (*host).ConfirmLocks(ctx)
-	}
-	return mount.CheckEarlierLocks(a.home)
 }

@@ -117,6 +117,7 @@ func (sl *serialLane) attempt(p *PendingUpdate) (saved SaveResult, err error) {
 	switch {
 	case p.draft.Edits != nil:
 		s, err = sl.amendment(p.policy, me, &p.draft)
+		s.Update.Fences = p.draft.Fences
 	case rule != nil:
 		var r dryRunResult
 		r, err = sl.dryRun(p.policy, rule, s.Update, format.NewStamp(me, counter+1, 0))

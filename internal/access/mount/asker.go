@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -13,7 +14,7 @@ import (
 
 // For a rename, a thread looks up the old name and then the new one. If both give one node, the kernel takes them for
 // links, sends no request, and reports success. Another machine's rename between the two would so have a second winner.
-// Therefore a thread is not given a node under a second name until it has used it, unless both names are still links to it.
+// Therefore a thread is not given a node under a second name by its very next lookup, unless it has used it, or both names are still links to it.
 
 const (
 	// hiddenAskTime is how long a lookup counts if its thread has no number, so that nothing says when it has been used.
@@ -31,6 +32,25 @@ type asker struct {
 	serial   uint64    // the last before its lookup
 	links    int       // how many names the entry had then
 	refused  bool      // it has been refused the node under another name once
+}
+
+// lastAsked has the last two names that each thread has looked up. It is guarded by fileSystem.mu.
+type lastAsked struct {
+	byThread map[kernel.Thread]askedNames
+	sweepAt  int // the size at which threads that have ended are next removed
+}
+
+type askedNames struct{ previous, last alias }
+
+// note comes before a lookup. The kernel may ask for one name twice.
+func (l *lastAsked) note(thread kernel.Thread, name alias) {
+	if len(l.byThread) >= l.sweepAt {
+		maps.DeleteFunc(l.byThread, func(other kernel.Thread, _ askedNames) bool { return other.HasEnded() })
+		l.sweepAt = 2*len(l.byThread) + manyAskers
+	}
+	if names := l.byThread[thread]; names.last != name {
+		l.byThread[thread] = askedNames{names.last, name}
+	}
 }
 
 // noteAsker records that a lookup is answered with n. The caller holds mu.
@@ -86,9 +106,12 @@ func (n *node) forgetAskersOf(name alias) {
 }
 
 // renamer returns the asker for whom a lookup may be the second of a rename of n, or nil. The caller holds mu.
-func (n *node) renamer(found *finding) *asker {
+func (f *fileSystem) renamer(n *node, found *finding) *asker {
 	for i, a := range n.askers {
-		isRecent := a.thread != 0 || found.asked.Sub(a.at) < hiddenAskTime
+		isRecent := a.name == f.retries.asked.byThread[found.thread].previous
+		if a.thread == 0 {
+			isRecent = found.asked.Sub(a.at) < hiddenAskTime && !f.wasRefusedSince(found.dir, a.at)
+		}
 		wereLinks := !n.info.IsDir() && found.leadsTo(n) && found.info.Links < a.links // A rename keeps the count.
 		areLinks := slices.Contains(found.links, a.name)
 		if a.thread == found.thread && a.name != found.alias && isRecent && !wereLinks && !areLinks {
@@ -96,6 +119,12 @@ func (n *node) renamer(found *finding) *asker {
 		}
 	}
 	return nil
+}
+
+// wasRefusedSince reports whether n, or a directory above it, has been refused to a thread with no number.
+// A call starts again only once, so what was looked up before that must not refuse the rest of its path. The caller holds mu.
+func (f *fileSystem) wasRefusedSince(n *node, t time.Time) bool {
+	return n != nil && (f.retries.refusedHidden[n].After(t) || f.wasRefusedSince(n.parent, t))
 }
 
 // confirmLinks finds which of the names that a lookup's thread has for a linked file still lead to it. The caller is inside the gate.
@@ -122,21 +151,21 @@ func (f *fileSystem) confirmLinks(ctx context.Context, found *finding) error {
 	return ctx.Err()
 }
 
-// keepApart fails a lookup that has found n, if it may be the second of a rename. On ESTALE the kernel
-// starts any call again, so a rename then misses its old name, and other calls get n. The caller holds mu.
+// keepApart fails a lookup that has found n, if it may be the second of a rename. On ESTALE the kernel starts a call again, so a
+// rename then misses its old name, and other calls get n. It does not for the name that a call is to create. The caller holds mu.
 func (f *fileSystem) keepApart(n *node, found *finding) error {
-	a := n.renamer(found)
+	a := f.renamer(n, found)
 	switch {
-	case a == nil:
+	case a == nil, found.thread.IsCreatingName():
 		return nil
 	case f.kernelNames[found.alias] != nil && !a.refused:
 		a.refused = true // On an error for a name that it has, the kernel only repeats the lookup.
-	case found.thread == 0:
+	default:
 		n.forgetAsker(found.thread)
-	default: // A call starts again only once, so none of this thread's earlier lookups may refuse it next.
-		for _, other := range f.nodes {
-			other.forgetAsker(found.thread)
-		}
+	}
+	if found.thread == 0 {
+		maps.DeleteFunc(f.retries.refusedHidden, func(_ *node, at time.Time) bool { return time.Since(at) > hiddenAskTime })
+		f.retries.refusedHidden[n] = time.Now()
 	}
 	return syscall.ESTALE
 }

@@ -89,3 +89,17 @@ func TestAThreadThatAViewHasLedToADirectoryWalksAgainOnlyAfterAnotherMachinesRen
 		})
 	}
 }
+
+func TestALookupThatDoesNotFollowThatOfTheOldNameIsNoRenames(t *testing.T) {
+	b := newLockBench(t)
+	b.thread = uint32(os.Getpid())
+	b.applyAsBob(client.Mkdir("/new", client.Attr{}))
+	dir := b.walkTo("new")
+	b.walkTo("lock")
+	b.applyAsBob(client.Rename("/new", "/current"))
+	var out fuse.EntryOut
+	b.wantOK(b.fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: b.thread}}, "current", &out))
+	if out.NodeId != dir {
+		t.Error("the directory has a second node")
+	}
+}

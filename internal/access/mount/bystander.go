@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -32,10 +31,27 @@ func (l *fileLock) isKin(lineage []uint32) bool {
 // A lockTest reports whether some work is known to be done under a lock. Its caller holds mu.
 type lockTest func(*fileLock) bool
 
-// worksUnder returns the lockTest of a request for n. Anybody may have written a mapping's pages.
-func (by author) worksUnder(n *node) lockTest {
-	lineage := sync.OnceValue(kernel.Thread(by.thread).Lineage)
-	return func(l *fileLock) bool { return by.mapped || l.key.file == n.lockedAs() || l.isKin(lineage()) }
+// worksUnder returns the lockTest of a request for n.
+func (f *fileSystem) worksUnder(n *node, by author) lockTest {
+	known := new(authorship)
+	return func(l *fileLock) bool {
+		if by.mapped {
+			return l.key.file == n.lockedAs() || f.isMappedByKin(l, n, known)
+		}
+		return l.key.file == n.lockedAs() || l.isKin(known.lineageOf(by.thread))
+	}
+}
+
+// isMappedByKin reports whether l's kin may have written n's pages, which have no author. A mapping
+// is inherited, so that of an ancestor counts too, as does one whose opener is unknown by now. The caller holds mu.
+func (f *fileSystem) isMappedByKin(l *fileLock, n *node, known *authorship) bool {
+	return slices.ContainsFunc(f.handlesOn(n), func(h handle) bool {
+		if !h.reads || !h.writes {
+			return false
+		}
+		opener := known.lineageOf(h.opener)
+		return len(opener) == 0 || l.isKin(opener) || slices.Contains(known.lineageOf(l.pid), opener[0])
+	})
 }
 
 // isDraftUnder is the lockTest of a save of n.

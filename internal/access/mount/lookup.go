@@ -77,6 +77,9 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 
 // lookup returns the node for a name, with a new reference of the kernel's, or nil.
 func (f *fileSystem) lookup(ctx context.Context, thread kernel.Thread, dir *node, name string) (n *node, err error) {
+	f.mu.Lock()
+	f.retries.asked.note(thread, alias{dir, name})
+	f.mu.Unlock()
 	for awaitsClose := true; ; {
 		if err := f.gatherTwins(ctx, dir); err != nil {
 			return nil, err
@@ -120,7 +123,7 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 	confirmed := f.leaseConfirms(known) && (dir.isRoot() || f.leaseConfirms(dir))
 	f.mu.Lock()
 	found := finding{alias: alias{dir, name}, thread: thread, asked: time.Now(), began: f.serial}
-	if confirmed && dir.children[name] == known && known.renamer(&found) == nil {
+	if confirmed && dir.children[name] == known && f.renamer(known, &found) == nil {
 		defer f.mu.Unlock()
 		known.fromView = false
 		known.noteAsker(&found)

@@ -19,10 +19,13 @@ import (
 // PID namespace. Nothing tells theirs from first tries, so nothing says when they are over.
 const hiddenRetryTime = 5 * time.Second
 
-// retries has the opens that the kernel may yet try again. It is guarded by fileSystem.mu.
+// retries has the calls that the kernel may yet try again. It is guarded by fileSystem.mu.
 type retries struct {
 	byThread map[kernel.Thread]*node // what each was refused, until its next open
 	hidden   map[uint64]race         // by the file's ID
+	// These are for lookups that may be a rename's: see asker.go.
+	asked         *lastAsked
+	refusedHidden map[*node]time.Time // when each was last refused to a thread with no number
 }
 
 // A race is when a file was last seen to change while it was open.
@@ -34,7 +37,12 @@ type race struct {
 func (r race) isOver() bool { return time.Since(r.at) >= hiddenRetryTime }
 
 func newRetries() retries {
-	return retries{byThread: map[kernel.Thread]*node{}, hidden: map[uint64]race{}}
+	return retries{
+		byThread:      map[kernel.Thread]*node{},
+		hidden:        map[uint64]race{},
+		asked:         &lastAsked{byThread: map[kernel.Thread]askedNames{}},
+		refusedHidden: map[*node]time.Time{},
+	}
 }
 
 // noteOpen records how an open of n has ended.

@@ -120,7 +120,7 @@ type Structure struct {
 	Queries   []Query    // OpRead
 	SealedAt  int64      // OpSeal: by the device's clock, in Unix nanoseconds
 	Renewal   *Renewal   // OpSeal
-	Update    Update     // OpUpdate
+	Update    Update     // OpUpdate; OpAmend may have its Fences
 	Amendment *Amendment // OpAmend
 
 	// Redacted says that Digest stands in for an update's changes: see Redact.
@@ -135,7 +135,7 @@ func (s *Structure) body(c *codec.Coder) {
 	codec.Uint(c, &s.Device)
 	c.Fixed(s.Nonce[:])
 	s.View.Code(c)
-	codec.Uint(c, &s.Op)
+	isFenced := s.codeOp(c)
 	if s.Job != nil && (!s.Device.IsJob() || s.Op == OpRead) {
 		c.Fail("a job's credential is out of place")
 	}
@@ -169,9 +169,35 @@ func (s *Structure) body(c *codec.Coder) {
 		}
 		s.Amendment.codeSigned(c)
 	}
+	if isFenced {
+		codec.Each(c, &s.Update.Fences, MaxFences, codec.Uint)
+		if len(s.Update.Fences) == 0 {
+			c.Fail("a fenced amendment has no fence")
+		}
+	}
 	if s.Op >= ops {
 		c.Fail("unknown operation")
 	}
+}
+
+// opFencedAmend is how OpAmend is written if fences follow the amendment.
+const opFencedAmend Op = 4
+
+// codeOp reports whether the structure is an amendment with fences.
+func (s *Structure) codeOp(c *codec.Coder) (isFenced bool) {
+	op := s.Op
+	if op == OpAmend && len(s.Update.Fences) > 0 {
+		op = opFencedAmend
+	}
+	codec.Uint(c, &op)
+	isFenced = op == opFencedAmend
+	if isFenced {
+		op = OpAmend
+	}
+	if c.Reading() {
+		s.Op = op
+	}
+	return isFenced
 }
 
 func (s *Structure) Code(c *codec.Coder) {

@@ -333,3 +333,18 @@ func TestANodeVoidsATakeThatWouldBreakAYoungHold(t *testing.T) {
 		t.Errorf("the node's result is %v, and its header %+v; a replay gives %+v", result, header, w.header)
 	}
 }
+
+func TestAnAmendmentIsRefusedWithoutItsFences(t *testing.T) {
+	w := newWorld(t)
+	w.expect(format.OK, w.renewal(0, rootLock(1, true)))
+	renewed := w.size()
+	fenced := func() order {
+		o := w.amendment(0, format.Edits{Users: []format.User{team.Policy.Users[1]}})
+		o.Incarnation = 1
+		o.Update.Fences = []uint32{1}
+		return o
+	}
+	w.expect(format.OK, fenced())
+	w.expect(format.OK, w.after(renewed, w.renewal(2, rootLock(1, true))))
+	w.expect(format.Lost, fenced())
+}

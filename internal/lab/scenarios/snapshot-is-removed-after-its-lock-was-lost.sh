@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A holder's "snapshot remove" has checked the mount's locks, and waits for the servers. The mount is paused, and Bob
 # gets the lock. The snapshot must not go after that.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && as alice snapshot add kept || exit 2
 mount_as alice; ALICE=${PIDS##* }; mount_as bob

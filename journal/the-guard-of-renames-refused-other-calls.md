@@ -1,0 +1,17 @@
+# The guard of renames refused other calls
+
+Date: 2027-01-09. Status: fixed, but for the cases at the end.
+
+**Found by** an independent test of the mount's fixes. After another machine's rename, `mkdir` of the new name gave `ESTALE` for `EEXIST`. So did `cat` from outside the mount's PID namespace, if two names on its path had changed.
+
+**Cause.** [The fix for two winners](two-machines-won-one-rename.md) refuses a lookup that may be a rename's second, and counts on the kernel to start the call again. It does that only once, and never for the name that a call is to create.
+
+**Fix.** A rename walks to both directories first, so its two lookups follow each other. Only such a pair is refused now, which also ends a search of all nodes.
+That left two `mkdir`s by one name each. For those the mount reads the number of the thread's system call, just before it would refuse.
+For threads with no number, refusing a directory voids the earlier lookups for all names below it.
+
+**What was not built.** A second node gives `inotify` a dead inode. A limit on the time between the lookups would give a starved renamer a false success.
+
+**Left.** Where the mount may not trace the caller, the second of two such `mkdir`s still gets `ESTALE` once. So can a hidden thread's call with two paths that have both changed.
+
+**Tests.** `mkdir-of-a-renamed-directory-fails-with-estale`, `hidden-program-gets-estale-after-two-renames`, `TestALookupThatDoesNotFollowThatOfTheOldNameIsNoRenames`.
