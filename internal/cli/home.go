@@ -67,6 +67,7 @@ func (a *app) usualHome() (string, error) {
 type guest struct {
 	home    string // as the host names it
 	foreign bool   // local paths mean other files there
+	process uint32 // or 0 if the host cannot see it
 }
 
 var localZone = sync.OnceValue(func() cmdproxy.TimeZone { return cmdproxy.ZoneOf(time.Local) })
@@ -127,7 +128,7 @@ type hostMount interface {
 	// ExpectOwnCalls comes before this process opens a path that may lead into the mount.
 	ExpectOwnCalls()
 	// Fenced returns a context whose updates are fenced by the mount's locks.
-	Fenced(context.Context) context.Context
+	Fenced(ctx context.Context, process uint32) context.Context
 	// ConfirmLocks fails if one of those is lost.
 	ConfirmLocks(context.Context) error
 	// LostLocks describes the ones that are known to be.
@@ -154,7 +155,11 @@ func (a *app) afterDeferred(do job) job {
 		if err != nil {
 			return fmt.Errorf("%w: the mount has changes to save first", err)
 		}
-		return do((*host).Fenced(ctx), c)
+		var process uint32
+		if a.guest != nil {
+			process = a.guest.process
+		}
+		return do((*host).Fenced(ctx, process), c)
 	}
 }
 
@@ -238,7 +243,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 			return nil
 		}
 		return cmdproxy.Ask(ctx, a.home, cmdproxy.Request{
-			Args: a.args, Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
+			Args: a.args, Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns, Process: cmdproxy.ThisProcess(),
 			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), Resumes: a.brief, SwapsNotes: a.swapsNotes,
 		})
 	}
@@ -326,7 +331,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		}
 		run := &app{
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
-			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID()},
+			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID(), process: r.Process.LocalID()},
 		}
 		run.mounted.Store(a.mounted.Load())
 		code := run.run(ctx)

@@ -29,6 +29,8 @@ type handle struct {
 	closeFailed bool
 	// appends is set if it was opened for writing with O_APPEND.
 	appends bool
+	// rewrites is set if it was opened with O_TRUNC.
+	rewrites bool
 	// direct is set if it appends, or was opened only to write to content that is there. Such a handle bypasses
 	// the kernel's pages, as the kernel would cut a write at their borders, and cannot know where it will land.
 	direct bool
@@ -42,7 +44,8 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h.reads = wanted(flags)&fuse.R_OK != 0
 	h.created = n.isNew && n.opens == 0
 	h.appends = h.writes && flags&syscall.O_APPEND != 0
-	addsToContent := n.info.Size > 0 && flags&syscall.O_TRUNC == 0
+	h.rewrites = flags&syscall.O_TRUNC != 0
+	addsToContent := n.info.Size > 0 && !h.rewrites
 	h.direct = h.appends || h.writes && !h.reads && addsToContent
 	if h.reads {
 		f.noteNewReader(n)

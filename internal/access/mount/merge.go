@@ -67,6 +67,8 @@ type cut struct {
 	stands bool
 	// fencedSince is set once the history has shown a later write that is, or may be, under a fence.
 	fencedSince bool
+	// superseded is set if that is only a bystander's, which came after all of the draft's writes.
+	superseded bool
 	// writesFollow is a size of the history that is known to be older than all writes after it.
 	writesFollow uint64
 }
@@ -206,7 +208,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 	if !d.truncated || d.cut.stands || d.isCutOvertaken(newest) || newest.Tree == d.cut.of.Tree {
 		return nil
 	}
-	var reachedCut, isFenced bool
+	var reachedCut, isFenced, isSuperseded bool
 	var laterEpoch uint64
 	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
 		if v.Info == nil || v.Info.ID != newest.ID {
@@ -217,7 +219,10 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 		reachedCut = v.Epoch <= d.cut.of.Epoch || wasShown && v.Info.Tree == d.cut.of.Tree
 		tookItsName := d.cut.of.ID != newest.ID && (v.Action == "rename" || v.Action == "link")
 		isKnownToHolder := d.locked && v.Epoch <= d.cut.writesFollow // The lock has shown it before any write.
-		isFenced = !reachedCut && (v.Fenced && v.Action == "write" || tookItsName && !isKnownToHolder)
+		isFencedWrite := !reachedCut && v.Fenced && v.Action == "write"
+		isPlainRace := v.Incidental && d.isWholeRewrite()
+		isFenced = isFencedWrite && !isPlainRace || !reachedCut && tookItsName && !isKnownToHolder
+		isSuperseded = isSuperseded || isFencedWrite && f.wasUnlockedBefore(n, v.Epoch)
 		return !reachedCut && !isFenced
 	})
 	if err != nil {
@@ -225,7 +230,8 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 	}
 	// A path's history ends at a rename. What was written before that may have been under a lock.
 	wasRenamed := !reachedCut && d.cut.of.ID == newest.ID
-	d.cut.fencedSince = isFenced || wasRenamed
+	d.cut.fencedSince = isFenced || wasRenamed || isSuperseded
+	d.cut.superseded = isSuperseded && !isFenced
 	return nil
 }
 

@@ -71,6 +71,8 @@ type node struct {
 	dropped map[uint64]bool
 	// yielded is the last truncation, if another machine has made it void.
 	yielded *yieldedCut
+	// writesPrecede is set once a lock is released after the last write: see dateRewrites.
+	writesPrecede *historyMark
 
 	// Of a file that is open while other machines append to it.
 	grew       bool // it has followed them

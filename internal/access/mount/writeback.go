@@ -67,7 +67,7 @@ func (f *fileSystem) deferChange(ctx context.Context, t *ticket, check plan) boo
 	unfenced := t.changes
 	t.changes = slices.Clone(t.changes)
 	for _, lease := range t.leases {
-		t.changes[0] = t.changes[0].Under(lease)
+		t.changes[0] = t.changes[0].Under(client.Incidental(lease))
 	}
 	if f.queue.add(t, claim, effects, failures) {
 		return true

@@ -24,6 +24,16 @@ type author struct {
 	owner  uint64      // the kernel's number for the process, or 0 if it gave none
 	mapped bool        // the kernel is writing out pages of a mapping, and knows none of those
 	locks  []*fileLock // that the mount held when the request came
+	// isBystander says that it neither holds one of the mount's locks, nor is known to work for a holder.
+	isBystander bool
+}
+
+// fenceFor returns l as the fence of this author's update.
+func (a author) fenceFor(l *fileLock) client.Fence {
+	if a.isBystander {
+		return client.Incidental(l.shared)
+	}
+	return l.shared
 }
 
 type authorKey struct{}
@@ -48,6 +58,8 @@ type authorship struct {
 	holders []*fileLock // those of them whose own processes have changed it
 	// isDated is set if a program has chosen the file's mtime since the last write.
 	isDated bool
+	// hasRewritten is set if the draft was a rewrite with bytes of its own after the last change.
+	hasRewritten bool
 	// employers are the fences whose processes' descendants have changed it.
 	employers []*fileLock
 	lineages  map[uint32][]uint32 // of its threads, where that was needed
@@ -62,6 +74,11 @@ type authorship struct {
 // lostItsLock reports whether the draft can never be saved.
 func (a *authorship) lostItsLock() bool {
 	return a.doomed || slices.ContainsFunc(a.fences, (*fileLock).lost)
+}
+
+// isByBystanders reports whether none of the draft's writers is known to have worked under a lock.
+func (a *authorship) isByBystanders() bool {
+	return !a.locked && len(a.holders) == 0 && len(a.employers) == 0
 }
 
 // lineageOf returns a thread's process and its ancestors, which are read once for each draft.
@@ -94,6 +111,7 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d.threads = appendNew(d.threads, by.thread)
 	d.owners = appendNew(d.owners, by.owner)
 	d.mapped = d.mapped || by.mapped
+	d.hasRewritten = d.isWholeRewrite() && !d.isBare()
 	released := func(l *fileLock) bool { return len(l.ranges) == 0 && !l.lost() }
 	d.fences = slices.DeleteFunc(d.fences, released)
 	d.holders = slices.DeleteFunc(d.holders, released)

@@ -173,6 +173,8 @@ type Update struct {
 	Unordered bool
 	// Token, if set, is all that the update holds.
 	Token *TokenChange
+	// Incidental says that its author is not known to have worked under any of the Fences. Only readers of the history use that.
+	Incidental bool
 }
 
 func (u *Update) Code(c *codec.Coder) {
@@ -183,7 +185,7 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Option(c, &u.Reserve)
 	codec.Each(c, &u.Fences, MaxFences, codec.Uint)
 	hasToken := u.Token != nil
-	c.Flags(&u.Unordered, &hasToken)
+	c.Flags(&u.Unordered, &hasToken, &u.Incidental)
 	if !hasToken {
 		return
 	}
