@@ -14,6 +14,7 @@ Against such a save a whole rewrite wins, as the last to close. A write at the s
 
 A bystander may work for a holder, unknown to the mount. Its late `close` must not replace the next holder's work. So an unlock that leaves such a rewrite unsaved first reads the history's size.
 A fenced save after that came after all of the rewrite's writes. The rewrite then loses as a whole, as it would on a disk, and a further write through its descriptor fails.
+A lock that is lost gives no such date. So if its mount loses one, a rewrite that a fenced save has overtaken still fails.
 
 | rejected | why |
 | --- | --- |

@@ -220,7 +220,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 		tookItsName := d.cut.of.ID != newest.ID && (v.Action == "rename" || v.Action == "link")
 		isKnownToHolder := d.locked && v.Epoch <= d.cut.writesFollow // The lock has shown it before any write.
 		isFencedWrite := !reachedCut && v.Fenced && v.Action == "write"
-		isPlainRace := v.Incidental && d.isWholeRewrite()
+		isPlainRace := isFencedWrite && v.Incidental && d.isWholeRewrite() && !f.hasMetLostLock(ctx, n)
 		isFenced = isFencedWrite && !isPlainRace || !reachedCut && tookItsName && !isKnownToHolder
 		isSuperseded = isSuperseded || isFencedWrite && f.wasUnlockedBefore(n, v.Epoch)
 		return !reachedCut && !isFenced
@@ -249,7 +249,11 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 		if err != nil {
 			return err
 		}
-		if d.mayReplace(&newest) {
+		undoesHolder, err := f.undoesNextHolder(ctx, n, &newest)
+		if err != nil {
+			return err
+		}
+		if d.mayReplace(&newest) && !undoesHolder {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			d.replaces = &newest
@@ -292,7 +296,12 @@ func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*
 	if err := f.findFencedWrite(ctx, n, &info); err != nil {
 		return nil, err
 	}
-	switch {
+	switch undoesHolder, err := f.undoesNextHolder(ctx, n, &info); {
+	case err != nil:
+		return nil, err
+	case undoesHolder:
+		f.keepCopy(n, errOvertakenDraft)
+		return nil, errOvertakenDraft
 	case n.isNew && d.nameless && d.positioned:
 		return nil, errOvertakenDraft
 	case d.isCutOvertaken(&info):

@@ -34,7 +34,7 @@ func (f *fileSystem) isBystander(process uint32) bool {
 	lineage := kernel.Thread(process).Lineage()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	employs := func(l *fileLock) bool { return f.employs(l, func() []uint32 { return lineage }) }
+	employs := func(l *fileLock) bool { return l.isExclusive() && l.isKin(lineage) }
 	return len(lineage) > 0 && !slices.ContainsFunc(locks, employs)
 }
 
@@ -57,8 +57,13 @@ type historyMark struct{ size uint64 }
 func (f *fileSystem) dateRewrites(ctx context.Context, l *fileLock) error {
 	var marks []*historyMark
 	f.mu.Lock()
-	for n := range f.underLocks {
-		if n.draft == nil || !n.draft.hasRewritten || !slices.Contains(n.draft.fences, l) {
+	for _, h := range f.handles {
+		n := h.node
+		if !h.writes || n.draft == nil {
+			continue
+		}
+		n.outlivedLoss = n.outlivedLoss || l.lost()
+		if !n.draft.hasRewritten || !l.isExclusive() || l.lost() {
 			continue
 		}
 		n.writesPrecede = cmp.Or(n.writesPrecede, new(historyMark))
@@ -67,7 +72,7 @@ func (f *fileSystem) dateRewrites(ctx context.Context, l *fileLock) error {
 		}
 	}
 	f.mu.Unlock()
-	if len(marks) == 0 || l.lost() {
+	if len(marks) == 0 {
 		return nil
 	}
 	root, err := f.client.Stat(ctx, "/") // No lease answers for that.
@@ -77,6 +82,15 @@ func (f *fileSystem) dateRewrites(ctx context.Context, l *fileLock) error {
 		mark.size = cmp.Or(mark.size, root.Epoch)
 	}
 	return err
+}
+
+// hasMetLostLock reports whether the mount has lost a lock while n had its draft. Any save since may be the next holder's, and of any age.
+func (f *fileSystem) hasMetLostLock(ctx context.Context, n *node) bool {
+	locks := f.heldLocks()
+	learnOfLosses(ctx, locks, lostLockGrace)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return n.outlivedLoss || slices.ContainsFunc(locks, (*fileLock).lost)
 }
 
 // wasUnlockedBefore reports whether an unlock on this mount began after all of n's writes, and before an epoch.
