@@ -72,6 +72,9 @@ type node struct {
 	dropped map[uint64]bool
 	// yielded is the last truncation, if another machine has made it void.
 	yielded *yieldedCut
+	// writesPrecede is set once a lock is released after the last write: see dateRewrites.
+	writesPrecede *historyMark
+	outlivedLoss  bool // a lost lock was released while it had its draft
 
 	// Of a file that is open while other machines append to it.
 	grew       bool // it has followed them
