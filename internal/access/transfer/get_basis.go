@@ -8,28 +8,38 @@ import (
 
 // A local file has no history, so a get deletes only the version for which it chose to.
 
-// doom records an entry that is to be deleted, and all that can be seen below it. Errors are left to deleteEntry.
-func (g *getter) doom(local string) {
+// doom records an entry that is to be deleted, and all that can be seen below it.
+// It reports whether some of that is known to stay. Errors are left to deleteEntry.
+func (g *getter) doom(local string) (someStays bool) {
 	if g.boundary.check(local) != nil {
-		return
+		return true
 	}
 	info := g.lstat(local)
 	if info == nil || !g.deletes(local, info.IsDir()) {
-		return
+		return info != nil
 	}
 	g.doomed.Store(local, info)
-	if info.IsDir() {
-		g.doomEntries(local)
+	if onDisk(g.observer, func() error { return g.checkDeletable(local, info) }) != nil {
+		return true
 	}
+	return info.IsDir() && g.doomEntries(local)
 }
 
-func (g *getter) doomEntries(local string) {
+func (g *getter) checkDeletable(local string, info fs.FileInfo) error {
+	if info.IsDir() {
+		return checkFolderIsNotPrivate(g.path(local))
+	}
+	return g.checkReplaceable(local)
+}
+
+func (g *getter) doomEntries(local string) (someStays bool) {
 	entries, _ := fromDisk(g.observer, func() ([]fs.DirEntry, error) { return g.readDir(local) })
 	for _, e := range entries {
-		if g.ctx.Err() == nil {
-			g.doom(filepath.Join(local, e.Name()))
+		if g.ctx.Err() == nil && g.doom(filepath.Join(local, e.Name())) {
+			someStays = true
 		}
 	}
+	return someStays
 }
 
 // checkDoomed fails for a file that has been saved at local since doom looked there.

@@ -46,6 +46,7 @@ func (g *getter) noteExtras(name, local string, listing client.Listing) error {
 		alike[folded] = append(alike[folded], info.Name)
 	}
 	for _, e := range entries {
+		g.doom(filepath.Join(local, e.Name()))
 		g.addExtra(localExtra{local: filepath.Join(local, e.Name()), alike: alike[fold(e.Name())]})
 	}
 	return nil
@@ -61,7 +62,6 @@ func (g *getter) readDir(local string) ([]fs.DirEntry, error) {
 }
 
 func (g *getter) addExtra(extra localExtra) {
-	g.doom(extra.local)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.extras = append(g.extras, extra)
@@ -89,6 +89,9 @@ func (g *getter) deleteExtras() {
 
 // stageSuccessor fetches a file that is to take the place of a folder.
 func (g *getter) stageSuccessor(local string, info *client.Info) (err error) {
+	if g.doom(local) {
+		return &fs.PathError{Op: "write", Path: g.path(local), Err: errHoldsMore}
+	}
 	extra := localExtra{local: local, successor: info}
 	if !g.DryRun {
 		extra.staged, err = g.stage(g.ctx, local, g.client.OpenInfo(*info))

@@ -28,6 +28,9 @@ func (s *successor) install(name string) client.Change {
 // stageSuccessor saves one under a temporary name, until the directory in its way has gone.
 func (p *putter) stageSuccessor(relative string, info fs.FileInfo, dir *client.Info) error {
 	local, name := p.paths(relative)
+	if err := p.checkAllGoes(relative, dir); err != nil {
+		return err
+	}
 	s, err := p.readSuccessor(local, name, info)
 	if err != nil {
 		return err
@@ -44,6 +47,31 @@ func (p *putter) stageSuccessor(relative string, info fs.FileInfo, dir *client.I
 	p.noteStale(path.Dir(name))
 	p.addExtra(savedExtra{relative, dir, s})
 	return nil
+}
+
+// checkAllGoes fails now, while nothing has been deleted, if deleteEntry would leave any of an entry.
+func (p *putter) checkAllGoes(relative string, info *client.Info) error {
+	_, name := p.paths(relative)
+	if !p.deletes(relative, info.IsDir()) {
+		return &fs.PathError{Op: "put", Path: path.Dir(name), Err: errHoldsMore}
+	}
+	if err := p.client.MayRemove(p.ctx, name); err != nil || !info.IsDir() {
+		return err
+	}
+	listing, err := p.tree.List(p.ctx, name, info)
+	if err == nil && listing.Unnamed > 0 {
+		return &fs.PathError{Op: "put", Path: name, Err: errHoldsMore}
+	}
+	p.observer.Advanced(0)
+	for _, child := range listing.Entries {
+		if err := checkName(name, child.Name); err != nil {
+			return err
+		}
+		if err := p.checkAllGoes(path.Join(relative, child.Name), child); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 func (p *putter) readSuccessor(local, name string, info fs.FileInfo) (*successor, error) {

@@ -3,6 +3,10 @@ package ledger
 import (
 	"errors"
 	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/state"
 )
@@ -18,6 +22,7 @@ type Remains struct {
 func OpenRemains(o Options) (_ *Remains, err error) {
 	o.KnownDamaged = true
 	o.readOnly = true
+	o.FS = withoutOptionsFiles{o.disk()}
 	l := newLedger(o)
 	l.isRemains = true
 	l.db, err = openDB(o, func(err error) error { return err })
@@ -50,6 +55,14 @@ func OpenRemains(o Options) (_ *Remains, err error) {
 		}
 	}
 	return r, nil
+}
+
+// withoutOptionsFiles hides Pebble's record of its options. That holds no data, yet Pebble opens nothing if it is damaged.
+type withoutOptionsFiles struct{ vfs.FS }
+
+func (d withoutOptionsFiles) List(dir string) ([]string, error) {
+	names, err := d.FS.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }), err
 }
 
 // storedPolicy returns the last policy of a ledger that has not been loaded.
