@@ -9,3 +9,4 @@ Date: 2027-01-09. Status: fixed.
 **Fix.** Both directions look through it before they stage its successor, so the entry fails with the others, and nothing is deleted.
 
 **Test.** `sync-deletes-though-a-file-cannot-replace-its-directory`.
+`TestBothDirectionsEndAsRsyncDoes` demanded rsync's outcome there, against the manual. It now demands that nothing is deleted, removes that directory, and then compares as before.

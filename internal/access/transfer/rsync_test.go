@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -143,6 +145,24 @@ func fillDirs(t *testing.T, top string) {
 	}
 }
 
+var inTheWay = regexp.MustCompile(`could not make way for new [a-z ]+: (.*)`)
+
+// expectNoDeletion demands that a sync of src, which the tree holds, onto a folder fails in each direction, and leaves all of its names.
+func (tree savedTree) expectNoDeletion(src, folder string, s Sync) {
+	t, before := tree.t, describeTree(tree.t, folder)
+	target := savedTree{t, tree.client, tree.name + "-blocked"}
+	must(t, target.put(folder, Sync{}).err)
+	if target.put(src, s).err == nil || tree.get(folder, s).err == nil {
+		t.Error("a sync succeeds with a directory in a file's way")
+	}
+	put, got := describeTree(t, target.fetch()), describeTree(t, folder)
+	for name := range before {
+		if put[name] == "" || got[name] == "" {
+			t.Errorf("%q is %q after a put that failed, and %q after a get", name, put[name], got[name])
+		}
+	}
+}
+
 func TestBothDirectionsEndAsRsyncDoes(t *testing.T) {
 	t.Parallel()
 	c := inproc.Start(t, 1, "alice").Client("alice")
@@ -165,14 +185,21 @@ func TestBothDirectionsEndAsRsyncDoes(t *testing.T) {
 				fillDirs(t, theirs)
 				fillDirs(t, ours)
 			}
+			source, target := savedTree{t, c, fmt.Sprint("/source", seed)}, savedTree{t, c, fmt.Sprint("/target", seed)}
+			must(t, source.put(src, Sync{}).err)
+			// Where a directory cannot give way, rsync deletes all else, and we delete nothing until it has gone.
+			if blocked := inTheWay.FindAllStringSubmatch(rsync(t, src, randomTree(t, 2*seed+1), flags...), -1); s.Delete && blocked != nil {
+				source.expectNoDeletion(src, randomTree(t, 2*seed+1), s)
+				for _, match := range blocked {
+					must(t, errors.Join(os.RemoveAll(filepath.Join(theirs, match[1])), os.RemoveAll(filepath.Join(ours, match[1]))))
+				}
+			}
 			before := describeTree(t, ours)
 			t.Log(flags, rsync(t, src, theirs, flags...))
 			want := describeTree(t, theirs)
 			dry := s
 			dry.DryRun = true
 
-			source, target := savedTree{t, c, fmt.Sprint("/source", seed)}, savedTree{t, c, fmt.Sprint("/target", seed)}
-			must(t, source.put(src, Sync{}).err)
 			must(t, target.put(ours, Sync{}).err)
 			planned := target.put(src, dry)
 			expectTree(t, "a dry put", target.fetch(), before)

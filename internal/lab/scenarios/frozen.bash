@@ -2,6 +2,8 @@
 . "$(dirname "$0")/runbook.bash"
 
 thaw() { tar -xf "$(dirname "$0")/../frozen/testdata/cluster-$1.tar.xz" --no-same-owner -C $T || exit 2; }
+# The home remembers where its root key was when it was frozen.
+export FORKGUARD_ROOT_KEY=$C/users/ada.root-key
 # holds USER PATH TEXT [FLAG...]
 holds() { [ "$(as $1 cat $2 "${@:4}")" = "$3" ] || bug "$1 does not read \"$3\" from $2"; }
 fingerprint() { grep -oE '[0-9a-f]{4}(-[0-9a-f]{4})+' $1 | head -n 1; }
