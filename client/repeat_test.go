@@ -355,14 +355,15 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 				"e.cut-off=dave e/ l.cut-off=0 l=dave t=2 twin=0",
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			dave := c.recovered(t)
-			dave.ok(dave.SaveAgain(dave.ctx, func(client.CutOff, string, error) {}))
-			left := fixture.Must(dave.CutOff())
-			if got := dave.contents("/docs"); got != c.want || len(left) != c.left {
-				t.Errorf("got  %s, with %d left\nwant %s, with %d", got, len(left), c.want, c.left)
-			}
-		})
+		t.Run(name, c.check)
+	}
+}
+
+func (c cutOffCase) check(t *testing.T) {
+	dave := c.recovered(t)
+	left := dave.saveAgain()
+	if got := dave.contents("/docs"); got != c.want || left != c.left {
+		t.Errorf("got  %s, with %d left\nwant %s, with %d", got, left, c.want, c.left)
 	}
 }
 

@@ -206,6 +206,9 @@ func (a *app) saveAgain(ctx context.Context, c *client.Client) error {
 		if why != nil {
 			left++
 			a.say("NOT saved again: %s: %s", describeCutOff(x), printable(why.Error()))
+			if x.Kept != "" {
+				a.say("%s had been cleared for that, and holds again what the chosen history had there", printable(x.Kept))
+			}
 			return
 		}
 		saved++

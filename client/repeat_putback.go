@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"path"
+)
+
+// Looking ahead cannot foresee every refusal. So a path may have been cleared for a change that is then left.
+// It gets back what the chosen history had there, and is never left with less than on both histories.
+
+// putBack does that for x, and reports whether there was anything to put back.
+func (r *resaver) putBack(ctx context.Context, x *CutOff) (bool, error) {
+	if x.Op == "remove" || x.Op == "setattr" || !r.hasVacated(x.target()) {
+		return false, nil
+	}
+	was, err := r.chosen.entry(ctx, x.target())
+	if was == nil {
+		return false, err
+	}
+	before := len(r.parents)
+	err = r.copyChosen(ctx, x, x.target(), was)
+	r.adopt(x)
+	if ctx.Err() == nil && !endsRepeating(err) { // as if the path is taken: x is reported as left in any case
+		err = nil
+	}
+	return len(r.parents) > before, err
+}
+
+func (r *resaver) hasVacated(name string) bool {
+	for ; name != "/"; name = path.Dir(name) {
+		if r.vacated[name] {
+			return true
+		}
+	}
+	return false
+}
+
+// copyChosen makes an entry of the chosen head again, with all that it held.
+func (r *resaver) copyChosen(ctx context.Context, x *CutOff, name string, was *Info) error {
+	if err := errors.Join(r.chosen.checkExposure(ctx, name, name), ctx.Err()); err != nil {
+		return err
+	}
+	if err := r.ensureDirs(ctx, path.Dir(name), x); err != nil {
+		return err
+	}
+	saved, err := r.Apply(ctx, Recreate(name, *was).IfAbsent())
+	if err != nil {
+		return err
+	}
+	r.parents = append(r.parents, saved.Version(0))
+	r.progress()
+	if !was.IsDir() {
+		return nil
+	}
+	_, children, err := r.chosen.ReadDir(ctx, name)
+	for _, child := range children {
+		if err := r.copyChosen(ctx, x, path.Join(name, child.Name), &child); ctx.Err() != nil || endsRepeating(err) {
+			return err
+		}
+	}
+	return err
+}
+
+// adopt counts as its own what it has made for x so far, in this run or an earlier one.
+func (r *resaver) adopt(x *CutOff) {
+	for _, version := range r.parents {
+		r.own[version] = ownVersion{generation: x.generation, gaps: r.gaps, at: x.target(), size: x.size}
+	}
+}
