@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type author struct {
 	name, area string
 	rng        *rand.Rand
 	serial     int
+	setting    setting
+	oldToken   string // of a jobArea, from before any resume
 
 	// saves has her acknowledged saves of each text.
 	saves map[string][]timedSave
@@ -56,9 +59,9 @@ var (
 	areaFiles = []string{"x", "y", "z"}
 )
 
-func newAuthor(r *run, name string) *author {
+func newAuthor(r *run, name string, s setting) *author {
 	rng := rand.New(rand.NewPCG(r.rng.Uint64(), 0))
-	return &author{run: r, name: name, area: "/" + name, rng: rng, saves: map[string][]timedSave{}, gaveUp: map[string]bool{}}
+	return &author{run: r, name: name, area: "/" + name, rng: rng, setting: s, saves: map[string][]timedSave{}, gaveUp: map[string]bool{}}
 }
 
 // An editor is a device at work in an author's directory.
@@ -78,7 +81,7 @@ func (a *author) edit(device string, work func(editor)) {
 
 func (a *author) furnish() {
 	a.edit(a.name, func(e editor) {
-		e.apply("mkdir", client.Mkdir(a.area, client.Attr{}))
+		e.write("last", e.newText(), false) // so that no quota refuses it later
 		for _, dir := range areaDirs[:2] {
 			e.apply("mkdir "+dir, client.Mkdir(a.at(dir), client.Attr{}))
 			for _, file := range areaFiles[:2] {
@@ -121,7 +124,7 @@ func (e editor) newText() string {
 // step tries one change. Many are refused, as they name what is not there.
 func (e editor) step() {
 	file, other := e.anyFile(), e.anyFile()
-	switch n := e.rng.IntN(12); {
+	switch n := e.rng.IntN(17); {
 	case n < 4:
 		e.write(file, e.newText(), false)
 	case n < 6:
@@ -134,9 +137,66 @@ func (e editor) step() {
 	case n < 10:
 		from, to := path.Dir(file), path.Dir(other)
 		e.apply("rename "+from+" "+to, client.Rename(e.at(from), e.at(to)))
+	case n < 11:
+		e.moveAside(path.Dir(file), path.Dir(other))
+	case n < 12:
+		e.moveAside(path.Dir(file), "")
+		e.write(file, e.newText(), false)
+	case n < 14:
+		e.rewrite(file)
+	case n < 15:
+		e.write("temporary", e.newText()+largeMark, false)
+		e.apply("rename temporary "+file, client.Rename(e.at("temporary"), e.at(file)))
 	default:
 		e.copyThenRemove(file, other)
 	}
+}
+
+// moveAside gives a directory a new name, and puts another in its place, or else a new one.
+func (e editor) moveAside(dir, other string) {
+	aside := "aside-" + e.newText()
+	e.apply("rename "+dir+" "+aside, client.Rename(e.at(dir), e.at(aside)))
+	if other == "" || other == dir {
+		e.apply("mkdir "+dir, client.Mkdir(e.at(dir), client.Attr{}))
+	} else {
+		e.apply("rename "+other+" "+dir, client.Rename(e.at(other), e.at(dir)))
+	}
+}
+
+// rewrite empties a file and then fills it with a large text, as a mount may.
+func (e editor) rewrite(name string) {
+	e.write(name, "", false)
+	e.write(name, e.newText()+largeMark, false)
+}
+
+// A text that ends in largeMark stands for so many copies of itself as fit in largeText bytes, which no device's record holds.
+const (
+	largeMark = "*"
+	largeText = 300 << 10
+)
+
+func bytesOf(text string) []byte {
+	if strings.HasSuffix(text, largeMark) {
+		text = strings.Repeat(text, largeText/len(text))
+	}
+	return []byte(text)
+}
+
+func textOf(data []byte) string {
+	if first, _, _ := strings.Cut(string(data), largeMark); bytes.Equal(bytesOf(first+largeMark), data) {
+		return first + largeMark
+	}
+	return string(data)
+}
+
+// underQuota ends the description of each call that a quota may refuse.
+const underQuota = " under a quota"
+
+func (e editor) describe(what string) string {
+	if e.setting == crampedArea {
+		return what + underQuota
+	}
+	return what
 }
 
 // copyThenRemove often gives up waiting for the copy. It removes the original only once it has read the copy.
@@ -152,7 +212,7 @@ func (e editor) copyThenRemove(from, to string) {
 }
 
 func (e editor) apply(what string, change client.Change) {
-	e.session.call(Op{Kind: Call, What: what}, func(ctx context.Context, _ *Op) error {
+	e.session.call(Op{Kind: Call, What: e.describe(what)}, func(ctx context.Context, _ *Op) error {
 		_, err := e.session.client.Apply(ctx, change)
 		return err
 	})
@@ -160,13 +220,13 @@ func (e editor) apply(what string, change client.Change) {
 
 func (e editor) write(name, text string, impatient bool) {
 	began := time.Now()
-	op := e.session.call(Op{Kind: Call, What: "write " + name + " " + text, Impatient: impatient}, func(ctx context.Context, _ *Op) error {
+	op := e.session.call(Op{Kind: Call, What: e.describe("write " + name + " " + text), Impatient: impatient}, func(ctx context.Context, _ *Op) error {
 		if impatient {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, between(e.rng, 0, 2*ms))
 			defer cancel()
 		}
-		_, err := e.session.client.WriteFile(ctx, e.at(name), []byte(text))
+		_, err := e.session.client.WriteFile(ctx, e.at(name), bytesOf(text))
 		return err
 	})
 	if impatient && op.Outcome != OK {
@@ -183,7 +243,7 @@ func (e editor) read(name string) string {
 		text, _, err = e.session.client.ReadFile(ctx, e.at(name))
 		return err
 	})
-	return string(text)
+	return textOf(text)
 }
 
 // fetch returns the author's directory as a device sees it.
@@ -195,7 +255,7 @@ func (a *author) fetch(device string) tree {
 	if err == nil {
 		err = fs.WalkDir(os.DirFS(local), ".", func(name string, entry fs.DirEntry, err error) error {
 			if err == nil && !entry.IsDir() {
-				files[name] = string(must(os.ReadFile(path.Join(local, name))))
+				files[name] = textOf(must(os.ReadFile(path.Join(local, name))))
 			}
 			return err
 		})
@@ -253,7 +313,11 @@ func (a *author) judgeRecovered(final tree) {
 	}
 	undisturbed := maps.Equal(a.chosen, a.overtaken) && !a.leftAny()
 	for name, text := range a.cutOff {
+		if text != "" && a.overtaken[name] != "" && !a.gaveUp[text] {
+			demand(ruleNoLess, final[name] != "", name, "both sides had a file with bytes there, and now there is none")
+		}
 		switch {
+		case text == "": // which is no one save's
 		case undisturbed && !a.gaveUp[text]:
 			demand(ruleSavedAgain, final[name] == text, name, "nobody else worked, and nothing was left, but it does not hold "+text)
 		case a.overtaken.holds(text):

@@ -35,8 +35,9 @@ const (
 
 type round struct {
 	*run
-	cluster string
-	authors []*author
+	cluster    string
+	authors    []*author
+	lastPolicy policyListing // before anything was cut off
 }
 
 func recordRecovery(o options, dir string, length time.Duration) {
@@ -66,7 +67,7 @@ func (r *round) play(name string) {
 	}()
 	users := []string{"admin", colleague, bulkUser}
 	for i := range authorsPerRound {
-		a := newAuthor(r.run, fmt.Sprint("author-", i))
+		a := newAuthor(r.run, fmt.Sprint("author-", i), setting(i)%settings)
 		r.authors = append(r.authors, a)
 		users = append(users, a.name)
 	}
@@ -74,6 +75,10 @@ func (r *round) play(name string) {
 	check(os.Symlink("cluster/users", r.path("users")))
 	check(os.Symlink("cluster/root-key", r.path("root-key")))
 	check(r.admin("mkdir", keptDir).err())
+	r.setUpPolicy()
+	for _, a := range r.authors {
+		a.setUp()
+	}
 	r.allAtWork((*author).furnish)
 
 	cutOffs[name](r)
@@ -82,6 +87,9 @@ func (r *round) play(name string) {
 		a.chosen = a.fetch(colleague)
 		if a.rng.IntN(2) == 0 {
 			a.beOvertaken()
+		}
+		if a.setting == jobArea {
+			a.beOvertakenByJob()
 		}
 		a.overtaken = a.fetch(colleague)
 	}
@@ -127,6 +135,7 @@ func (r *round) fork() {
 	r.say("fork")
 	mustRun(r.program, attack...)
 	r.allAtWork((*author).work)
+	r.amendPolicy()
 	r.say("end the fork")
 	mustRun(r.program, "dev", "attack", r.cluster, "--stop")
 	r.demandAlarms()
@@ -136,6 +145,7 @@ func (r *round) fork() {
 func (r *round) restoreOnce() {
 	b := r.backUp("backup")
 	r.allAtWork((*author).work)
+	r.amendPolicy()
 	r.restore(b)
 	r.demandAlarms()
 }
@@ -144,6 +154,7 @@ func (r *round) restoreOnce() {
 func (r *round) restoreTwice() {
 	older := r.backUp("older")
 	r.allAtWork((*author).work)
+	r.amendPolicy()
 	newer := r.backUp("newer")
 	r.allAtWork((*author).work)
 	r.restore(newer)
@@ -169,12 +180,17 @@ func (r *round) demandAlarms() {
 func (r *round) resume() {
 	r.say("resume")
 	survey := r.admin("resume")
-	err := survey.err()
-	if err == nil {
-		err = r.admin("resume", strings.TrimSpace(survey.out)).err()
+	resumed, head := survey, strings.TrimSpace(survey.out)
+	if survey.code == 0 {
+		resumed = r.admin("resume", head)
 	}
-	r.demand(ruleAdmin, "resume", err)
-	check(err)
+	// The manual has resume refuse this, until it is told to go on.
+	if resumed.code != 0 && strings.Contains(resumed.complaint, "/was-scratch") {
+		resumed = r.admin("resume", "--accept-lost-rules", head)
+	}
+	r.demand(ruleAdmin, "resume", resumed.err())
+	check(resumed.err())
+	r.judgePolicy(survey.complaint)
 }
 
 // A backup is a folder, and the files that were saved before it was begun.
@@ -286,6 +302,7 @@ func (r *round) restoreDamagedCopy(b backup) {
 func judgeRound(r *report, h *history) {
 	for _, op := range slices.Concat(h.byKind[Call], h.byKind[Update]) {
 		refused := op.Outcome == NotFound || op.Outcome == Exists || strings.Contains(op.Error, "not empty")
+		refused = refused || strings.HasSuffix(op.What, underQuota) && strings.Contains(op.Error, "quota exceeded")
 		r.judge(ruleNoFailure, h.isAnswer(op) || op.Kind == Call && refused, "%v", op)
 	}
 	judgeDemands(r, h)

@@ -45,6 +45,8 @@ const (
 	ruleRecovered   = "recovered"
 	ruleTheirsStays = "theirs-stays"
 	ruleSavedAgain  = "saved-again"
+	ruleNoLess      = "no-less"
+	rulePolicy      = "policy"
 
 	ruleNoRollback    = "no-rollback"
 	ruleNoMerge       = "no-merge"
