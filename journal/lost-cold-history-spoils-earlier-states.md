@@ -1,16 +1,34 @@
 # Lost cold history spoils earlier states
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed for snapshots and `purge`.
 
 **Found by** the review of [cold history](history-in-three-copies.md).
 
-**How it shows.** If all three copies of one block of the undo log are lost, its directories cannot be read in any earlier state, snapshots included. Collection stops, and every `purge` used to fail.
+**How it showed.** If all three copies of one block of the undo log were lost, its directories could not be read in any earlier state, snapshots included. Every `purge` failed.
+Collection stopped, and beside an earlier snapshot for good.
 
-**Cause.** An old state is a later one with all changes since undone. Nothing else stores it.
+**Cause.** An old state is a later one with all changes since undone. Nothing else stored it, so a year-old snapshot rested on a year of blocks.
 
-**Fixed: `purge`.** Its search goes on past lost history. It cannot then know that no other file had a version first, so it erases only with `--erase-shared`. It cannot know that it found all, so it exits with 1.
+**Fix: snapshots** (`ledger/snapshotcopy.go`). Each ledger keeps a spare copy of each cold snapshot. Mostly that is no work: pruning spares the checkpoint before it and the epochs in between, as it did before there was cold history.
+A new node, an upgraded one, or one whose state was cold before it became a snapshot, makes a checkpoint in the background, from cold history or else from another node.
+Reads and sweeps use the copy, so a lost block before the horizon stops neither. No format changes.
 
-**Open: the earlier states.** No fix was attempted. Each snapshot could have its tree stored whole, or the undo log could be made again from the epochs, which needs an earlier state to replay from.
-Both need a new format. Collection should stay stopped: the lost block lists files that may come back with it.
+| other options, on paper | against |
+| --- | --- |
+| store each snapshot's tree in blocks | a new format, and one lost block still spoils a snapshot |
+| make the undo log again from the epochs | needs an earlier state, and the epochs expire |
+| count a missing copy as wanted | an upgrade would leave every node unready, and freeing nothing, until it had copied all |
 
-**Tests.** `TestAPurgeErasesWhatItFindsBesideLostHistory`. `TestALostBlockOfColdHistoryLeavesSnapshotsReadable` is expected to fail.
+**What it costs.** Every node holds the directories that differ between snapshots, where three did. A snapshot's first read replays up to one checkpoint's epochs. Making a copy reads the whole tree once, and a node spends at most a quarter of its time on that.
+None of this was timed. The chain still keeps its tables for snapshots too.
+
+**Fix: `purge`.** Its search goes on past lost history. It cannot then know that no other file had a version first, so it erases only with `--erase-shared`. It cannot know that it found all, so it exits with 1.
+
+**What is left: other states, until they expire.** The lost block may hold the only record of entries whose own saves have expired. A directory's hash covers them, so without them no proof can be made for their neighbours either.
+No code can make up for that. Only more copies could, and three are what a file has too.
+
+**Open: no block is freed until the lost epochs have expired**, which takes one retention period (`TestLostHistoryDoesNotStopSweeps`). A lost epoch may name any block that was stored by then, and a pack or a backup may bring it back.
+So to free what nothing names would destroy kept versions on a guess. Blocks that were first stored later are safe to free, but no node can tell them: repair and restores give a block a new date.
+That needs a birth date which travels with each copy, in packs, S3 and backups. It was not built.
+
+**Tests.** `TestALostBlockOfColdHistoryLeavesSnapshotsReadable`, `TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks`, `TestSnapshotsAndSweepsOutlastAllOfColdHistory`, `TestAPurgeErasesWhatItFindsBesideLostHistory`.

@@ -18,8 +18,8 @@ func (m *Limits) servedWarmFrom() uint64 { return max(m.warmFrom(), m.Horizon) }
 func (visit ContentFunc) block(h format.Hash) error { return visit(h, 1) }
 
 // coldContents visits the blocks of cold history, and those files of its retained states that the state at
-// servedWarmFrom may lack. If it cannot find them all, it visits the rest and fails with ErrWanted.
-func (l *Ledger) coldContents(m *Limits, p *state.Policy, get BlockFunc, scratchFrom uint64, pace func() error, visit ContentFunc) error {
+// servedWarmFrom may lack, but for the snapshots with copies. If it cannot find them all, it visits the rest and fails with ErrWanted.
+func (l *Ledger) coldContents(m *Limits, p *state.Policy, copies []uint64, get BlockFunc, scratchFrom uint64, pace func() error, visit ContentFunc) error {
 	walk := cold.Walk{History: cold.History{Chain: m.chain, Source: unpacking(get)}, Retained: m.retained(p), Block: visit.block}
 	walk.Run = func(run *cold.Stretch) error {
 		for r, err := range walk.Scan(run.Files, cold.Keys{}) {
@@ -36,18 +36,23 @@ func (l *Ledger) coldContents(m *Limits, p *state.Policy, get BlockFunc, scratch
 		}
 		return nil
 	}
+	withoutCopies := func(r cold.Retained) cold.Retained {
+		r.Snapshots = slices.DeleteFunc(slices.Clone(r.Snapshots), func(size uint64) bool { return isAmong(copies, size) })
+		return r
+	}
 	// Other nodes may sweep by later limits meanwhile.
 	walk.Later = func() cold.Retained {
 		later := Limits{Horizon: l.Horizon(), chain: m.chain}
-		return later.retained(l.Tip().State.Policy)
+		return withoutCopies(later.retained(l.Tip().State.Policy))
 	}
 	incomplete := walk.All()
-	for i, size := range walk.Snapshots {
+	uncopied := withoutCopies(walk.Retained).Snapshots
+	for i, size := range uncopied {
 		if incomplete != nil && !errors.Is(incomplete, cold.ErrLost) {
 			break
 		}
 		// What an older snapshot shares with the checkpoint, a later one does too.
-		withUnchanged := i == len(walk.Snapshots)-1
+		withUnchanged := i == len(uncopied)-1
 		incomplete = cmp.Or(l.coldSnapshotContents(walk.History, size, withUnchanged, pace, visit), incomplete)
 	}
 	if errors.Is(incomplete, cold.ErrLost) {

@@ -63,10 +63,16 @@ func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFu
 	if err := l.checkNamesAllFiles(); err != nil {
 		return err
 	}
+	l.past.copying.RLock()
+	defer l.past.copying.RUnlock()
 	limits, policy := l.savedLimitsAndPolicy()
-	kept, err := l.keptRanges(limits.basesBefore(limits.servedWarmFrom(), policy))
+	copies, err := l.withCopies(limits.retained(policy).Snapshots)
+	if err != nil {
+		return err
+	}
+	kept, err := l.keptRanges(sortedTogether(copies, limits.basesBefore(limits.servedWarmFrom(), policy)))
 	if err == nil {
-		err = l.coldContents(&limits, policy, l.options.Blocks, scratchFrom, pace, visit)
+		err = l.coldContents(&limits, policy, copies, l.options.Blocks, scratchFrom, pace, visit)
 	}
 	if err != nil {
 		return err
@@ -113,6 +119,8 @@ func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
 // ServedContentsThrough is ServedContents for a caller that has its own way to read blocks.
 func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit ContentFunc) error {
 	visit = l.unlessPurged(visit)
+	l.past.copying.RLock()
+	defer l.past.copying.RUnlock()
 	saved := l.Saved()
 	if l.Tip().State.Policy.HadScratch() {
 		if err := l.visitFiles([]uint64{saved}, 0, pace, visit); err != nil {
@@ -126,13 +134,17 @@ func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit C
 	}
 	policy := l.Tip().State.Policy
 	horizon := limits.servedWarmFrom()
-	sizes := limits.basesBefore(horizon, policy)
+	copies, err := l.withCopies(limits.retained(policy).Snapshots)
+	if err != nil {
+		return err
+	}
+	sizes := sortedTogether(copies, limits.basesBefore(horizon, policy))
 	if incomplete != nil { // the files of a lost epoch are in the states after it
 		for _, s := range l.Lack().Unreplayed {
 			sizes = append(sizes, s.To)
 		}
 	}
-	if err := l.coldContents(&limits, policy, get, saved, pace, visit); errors.Is(err, ErrWanted) {
+	if err := l.coldContents(&limits, policy, copies, get, saved, pace, visit); errors.Is(err, ErrWanted) {
 		incomplete = cmp.Or(incomplete, err)
 	} else if err != nil {
 		return err
@@ -156,10 +168,11 @@ func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit C
 
 // viewFromDisk is View for a long walk. It does not rest on the tree in memory, which moves on, and is not cached.
 func (l *Ledger) viewFromDisk(size uint64, pace func() error) (*View, error) {
+	start := l.checkpointBefore
 	if _, isCold := l.coldAt(size); isCold {
-		return l.rewoundView(size)
+		start = l.coldStart
 	}
-	v, err := l.checkpointBefore(size)
+	v, err := start(size)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 //   - Warm history begins where the chain ends, even if the horizon is later, since old states are undone from there.
 //     Prune, Backfill and Lack treat what is cold as they treat what has expired.
 //   - A snapshot is either in the chain or in every ledger. It can go from the ledgers to the chain, and never back.
+//     Ledgers then keep spare copies of it: see snapshotcopy.go.
 //   - Every epoch's hash stays in every ledger, as do the epochs with each device's last results. So neither
 //     a proof of consistency nor a returning device needs a block.
 

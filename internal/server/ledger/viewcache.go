@@ -164,7 +164,10 @@ func (l *Ledger) areFewAndEmpty(epochs Span) bool {
 
 // storedBefore returns the latest state of at most a size that needs no replay.
 func (l *Ledger) storedBefore(size uint64) (*View, error) {
-	if _, isCold := l.coldAt(size); isCold || l.hasUndoThrough(size) {
+	if _, isCold := l.coldAt(size); isCold {
+		return l.coldStart(size)
+	}
+	if l.hasUndoThrough(size) {
 		return l.rewoundView(size)
 	}
 	v, err := l.checkpointBefore(size)

@@ -1,0 +1,69 @@
+package ledger_test
+
+import (
+	"maps"
+	"testing"
+
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+func (c *cooler) copySnapshots(givers ...giver) {
+	c.prune()
+	for size := fx.Must(c.UncopiedSnapshot(0)); size > 0; size = fx.Must(c.UncopiedSnapshot(size)) {
+		fx.Must(0, c.CopySnapshot(size, from(givers...)))
+	}
+	c.EndLoan()
+}
+
+// Snapshots come and go, of warm states and of cold ones. In the end all of cold history is lost, and then the ledger too.
+func TestSnapshotsAndSweepsOutlastAllOfColdHistory(t *testing.T) {
+	seeds(t, 8, func(w *wanderer) {
+		c := newCooler(w)
+		for range 12 {
+			c.work(false)
+			size := c.Size() - c.rand.Uint64N(3)
+			if c.rand.IntN(2) == 0 {
+				size = 2 + c.rand.Uint64N(c.Size()-1)
+			}
+			c.snapshot(c.rand.Uint32N(uint32(min(len(c.Tip().State.Policy.Snapshots), 5))+1), size)
+			c.coolAll()
+			c.copySnapshots()
+		}
+		c.checkAnswers()
+		c.work(false)
+		c.limit(ledger.Limits{Horizon: c.Size()})
+		c.sweep()
+		c.checkAnswers()
+
+		twin := c.Fork(c.Size())
+		defer twin.Close()
+		clear(c.blockStore.blocks)
+		c.Restart()
+		c.checkSnapshots(twin)
+
+		old := c.goOnWith(fx.Must(c.Target()), c.Ledger)
+		backfill(c.Ledger, old)
+		c.copySnapshots(old)
+		c.checkSnapshots(twin)
+	})
+}
+
+func (c *cooler) checkSnapshots(twin *fx.Server) {
+	c.prune()
+	live := c.live()
+	for _, s := range c.Tip().State.Policy.Snapshots {
+		if s.Size == 0 {
+			continue
+		}
+		files := c.filesIn(twin.Ledger, s.Size)
+		if !maps.Equal(c.files(s.Size), files) {
+			c.t.Fatalf("the snapshot at size %d has changed", s.Size)
+		}
+		for h := range files {
+			if !live[h] {
+				c.t.Fatalf("a sweep would free a file of the snapshot at size %d", s.Size)
+			}
+		}
+	}
+}
