@@ -59,6 +59,7 @@ type node struct {
 	isNew            bool         // the draft is of a file that has no entry yet
 	openings         []opening    // who has opened it while it was new
 	refused          bool         // the draft is not shown to new opens: see refuse
+	isLate           bool         // the draft has outlived a lock: see lateedit.go
 	appended         bool         // the draft holds appended bytes, and nothing else
 	appendsStuck     bool         // their save has failed, so lookups get a node without them
 	passedBy         *client.Info // a version other than the draft's base, which a read has found since
@@ -71,6 +72,9 @@ type node struct {
 	dropped map[uint64]bool
 	// yielded is the last truncation, if another machine has made it void.
 	yielded *yieldedCut
+	// writesPrecede is set once a lock is released after the last write: see dateRewrites.
+	writesPrecede *historyMark
+	outlivedLoss  bool // a lost lock was released while it had its draft
 
 	// Of a file that is open while other machines append to it.
 	grew       bool // it has followed them
