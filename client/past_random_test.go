@@ -38,6 +38,8 @@ type pastSnapshot struct {
 type pastModel struct {
 	user
 	*rand.Rand
+	bob       user                // reads what has no readers of its own
+	refused   map[string][]string // the texts of the refused writes to each name, since the last expiry
 	cluster   *inproc.Cluster
 	now       pastTree
 	history   []pastTree // since the last expiry
@@ -60,7 +62,7 @@ func TestThePastUnderRandomRules(t *testing.T) {
 				cluster = inproc.StartCooling(t, 1, nil)
 			}
 			alice := as(t, cluster, "alice")
-			m := &pastModel{user: alice, Rand: rand.New(rand.NewPCG(seed, 0)), cluster: cluster, rules: map[string]client.Rule{}, purged: map[string]bool{}}
+			m := &pastModel{user: alice, bob: as(t, cluster, "bob"), refused: map[string][]string{}, Rand: rand.New(rand.NewPCG(seed, 0)), cluster: cluster, rules: map[string]client.Rule{}, purged: map[string]bool{}}
 			for _, dir := range pastDirs {
 				m.apply(client.Mkdir(dir, none))
 			}
@@ -106,7 +108,10 @@ func (m *pastModel) readTree() pastTree {
 func (m *pastModel) write() {
 	name, text := m.name(), fmt.Sprint(m.Uint64(), strings.Repeat(".", m.IntN(40)))
 	m.t.Log("write", name, text)
-	m.allow(m.try(m.file(name, text)), client.ErrOverQuota)
+	err := m.try(m.file(name, text))
+	if m.allow(err, client.ErrOverQuota); err != nil && !m.rules[path.Dir(name)].Protected { // there a dry run is refused, and leaves no record
+		m.refused[name] = append(m.refused[name], text)
+	}
 }
 
 func (m *pastModel) move() {
@@ -156,22 +161,32 @@ func (m *pastModel) expire() {
 	m.t.Log("expire")
 	m.expireHistory(m.cluster)
 	m.history = []pastTree{m.now}
+	clear(m.refused)
 }
 
 func (m *pastModel) checkSnapshots() {
 	for i, s := range m.snapshots {
-		for name, file := range s.tree {
-			got, _, err := s.view.ReadFile(m.ctx, name)
-			switch dir := path.Dir(name); {
-			case m.rules[dir].Protected && !s.rules[dir].Protected:
-				m.is(err, client.ErrUnprotected)
-			case m.purged[file.text]:
-				m.is(err, client.ErrPurged)
-			case file.isScratch && errors.Is(err, client.ErrExpired):
-			case err != nil || string(got) != file.text:
-				m.t.Fatalf("%s in snapshot %d: got %q, %v; want %q", name, i, got, err, file.text)
+		for name := range s.tree {
+			m.checkFile(i, s.view, name)
+			if dir := path.Dir(name); s.rules[dir].Readers == nil && m.rules[dir].Readers != nil {
+				m.checkFile(i, must(m.bob.ViewAt(m.ctx, s.view.Epoch())), name)
 			}
 		}
+	}
+}
+
+func (m *pastModel) checkFile(snapshot int, view *client.View, name string) {
+	s := m.snapshots[snapshot]
+	file := s.tree[name]
+	got, _, err := view.ReadFile(m.ctx, name)
+	switch dir := path.Dir(name); {
+	case m.rules[dir].Protected && !s.rules[dir].Protected:
+		m.is(err, client.ErrUnprotected)
+	case m.purged[file.text]:
+		m.is(err, client.ErrPurged)
+	case file.isScratch && errors.Is(err, client.ErrExpired):
+	case err != nil || string(got) != file.text:
+		m.t.Fatalf("%s in snapshot %d: got %q, %v; want %q", name, snapshot, got, err, file.text)
 	}
 }
 
@@ -250,6 +265,9 @@ func (m *pastModel) purge() {
 		kept = append(kept, s.tree)
 	}
 	texts := textsOf(name, kept)
+	for _, text := range m.refused[name] {
+		texts[text] = true
+	}
 	plan, err := m.PlanPurge(m.ctx, name)
 	if len(texts) == 0 {
 		m.is(err, client.ErrNotExist)

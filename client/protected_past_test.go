@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func (u user) readsIn(view *client.View, path, want string) {
@@ -70,7 +69,6 @@ func TestADiffGoesOnPastWhatAProtectionHides(t *testing.T) {
 }
 
 func TestAListingGoesOnPastAHiddenSymlink(t *testing.T) {
-	openbug.Expect(t)
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Symlink("/keys", "elsewhere", none), alice.file("/code", "code"))
 	old := alice.keepSnapshot("old")
@@ -81,8 +79,38 @@ func TestAListingGoesOnPastAHiddenSymlink(t *testing.T) {
 	for info, err := range old.List(alice.ctx, "/") {
 		names, last = append(names, info.Name), err
 	}
-	if alice.is(last, client.ErrUnprotected); !slices.Contains(names, "code") {
-		openbug.Shown(t, "the symlink's neighbours are not listed")
+	if alice.is(last, client.ErrUnprotected); !slices.Equal(names, []string{"code", ""}) {
+		t.Errorf("it lists %q", names)
+	}
+	for range 2 { // the second could come from the home
+		tree := must(old.Subtree(alice.ctx, "/"))
+		listing, err := tree.List(alice.ctx, "/", new(tree.Top()))
+		if alice.is(err, client.ErrUnprotected); len(listing.Entries) != 1 || listing.Entries[0].Name != "code" {
+			t.Errorf("a walk lists %+v", listing)
+		}
+	}
+}
+
+func TestWhoeverIsShutOutStillReadsEarlierSnapshots(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/public", none), client.Mkdir("/shared", none))
+	alice.ok(alice.rule("/shared", who("alice", "bob"), who("alice"), false))
+	alice.apply(alice.file("/public/f", "old"), alice.file("/shared/f", "old"))
+	alice.keepSnapshot("before")
+	alice.apply(client.Remove("/public/f"))
+	dirs := []string{"/public", "/shared"}
+	for _, dir := range dirs {
+		alice.ok(alice.rule(dir, who("alice"), who("alice"), false))
+		alice.apply(alice.file(dir+"/f", "new"))
+	}
+	alice.keepSnapshot("after")
+	before, after := must(bob.ViewSnapshot(bob.ctx, "before")), must(bob.ViewSnapshot(bob.ctx, "after"))
+	for _, dir := range dirs {
+		bob.readsIn(before, dir+"/f", "old")
+		if _, entries, err := before.ReadDir(bob.ctx, dir); len(entries) != 1 {
+			t.Errorf("%s lists %v: %v", dir, entries, err)
+		}
+		bob.failsIn(after, dir+"/f", client.ErrPermission)
 	}
 }
 

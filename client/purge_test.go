@@ -195,6 +195,25 @@ func TestAPurgeFindsWhatWasWrittenOnlyThroughAnotherLink(t *testing.T) {
 	}
 }
 
+func TestAPurgeFindsRefusedSaves(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/d", none), alice.file("/other", "4444"))
+	other := alice.stat("/other")
+	alice.apply(client.Remove("/other"))
+	refuse := func(change client.Change) { alice.is(alice.try(change, client.Remove("/nothing")), client.ErrNotExist) }
+	refuse(alice.file("/d/leak", "1"))
+	refuse(client.Recreate("/d/leak", other))
+	alice.ok(alice.rule("/d", who("alice"), who("alice"), false))
+	refuse(alice.file("/d/leak", "22"))
+	refuse(alice.file("/d/unrelated", "333"))
+	plan := alice.planPurge("/d/leak", []int64{1, 2})
+	if len(plan.Shared) != 1 || plan.Shared[0].FirstAt != "/other" {
+		t.Errorf("it counts %+v as shared", plan.Shared)
+	}
+	alice.ok(alice.Purge(alice.ctx, plan))
+	alice.planPurge("/d/leak", nil)
+}
+
 func TestAPurgeFollowsAFileOnFromASnapshot(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/a", none), alice.file("/a/leak", "1"))

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -10,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/content"
 )
 
 // A versionSearch finds the versions of the files that were ever at a path, and the present files that have one.
@@ -105,7 +107,7 @@ func (s *versionSearch) searchPath(ctx context.Context, path string) (err error)
 		return true
 	})
 	if err = s.unlessLost(err); err == nil {
-		err = s.unlessLost(s.findLinks(ctx))
+		err = s.unlessLost(s.findUnlogged(ctx, path))
 	}
 	if err != nil {
 		return err
@@ -129,10 +131,15 @@ func (s *versionSearch) newLog(path string) *Log {
 
 func encodePath(path format.Path) string { return string(codec.Encode(&path)) }
 
-// findLinks reads the history for hard links, which the log of their source does not show.
-func (s *versionSearch) findLinks(ctx context.Context) error {
+// findUnlogged reads the history for what a log does not show: hard links from its path, and refused saves.
+func (s *versionSearch) findUnlogged(ctx context.Context, path string) error {
 	s.links = map[string][]format.Path{}
+	spellings, err := s.everyTagsOf(ctx, path)
+	if err != nil {
+		return err
+	}
 	return s.client.device.Records(ctx, 1, s.now.epoch, func(r *proof.Record) error {
+		s.takeRefused(r, spellings)
 		s.eachChangeIn(r, func(c *format.Change) {
 			if c.Action == format.HardLink {
 				from := encodePath(c.Path)
@@ -141,6 +148,41 @@ func (s *versionSearch) findLinks(ctx context.Context) error {
 		})
 		return nil
 	})
+}
+
+// everyTagsOf returns the tags that a path has had, as far as this device has the keys.
+func (s *versionSearch) everyTagsOf(ctx context.Context, path string) ([]format.Path, error) {
+	all := []format.Path{s.now.tags}
+	for policy, tags := s.now.policy, s.now.tags; ; {
+		_, before, err := s.client.lastChangeOfTags(ctx, policy, tags, len(s.now.tags))
+		if err != nil || before == nil {
+			return all, err
+		}
+		at, err := s.client.keys.locate(ctx, before, path)
+		if err == nil {
+			all = append(all, at.tags)
+		} else if !lacksZone(err) {
+			return nil, err
+		}
+		policy = before
+		tags = at.tags
+	}
+}
+
+// takeRefused takes what an epoch's refused updates would have written to some paths. The history shows those with their keys.
+func (s *versionSearch) takeRefused(r *proof.Record, paths []format.Path) {
+	for i := range r.Counted {
+		n := &r.Counted[i]
+		for j := 0; n.Result.Status != format.OK && j < len(n.Structure.Update.Changes); j++ {
+			c := &n.Structure.Update.Changes[j]
+			if c.Content.Levels == 0 || !slices.ContainsFunc(paths, func(p format.Path) bool { return slices.Equal(p, c.Path) }) {
+				continue
+			}
+			e := eventBy(s.now.policy, c.Action, &n.Structure, r.Header.Size())
+			ref := content.Ref{Root: c.Content.Root, Levels: c.Content.Levels}
+			s.takeVersion(&Info{Epoch: e.Epoch, ChangeTime: e.Time, Writer: e.User, Size: int64(min(c.Content.Size, math.MaxInt64)), ref: ref})
+		}
+	}
 }
 
 // eachInherited visits, oldest first, the states that no log leads to: the horizon, and the snapshots before it or, if some history
@@ -202,8 +244,12 @@ func (s *versionSearch) searchOtherNames(ctx context.Context) error {
 
 func (s *versionSearch) take(info *Info) {
 	s.files[info.ID] = true
+	s.takeVersion(info)
+}
+
+func (s *versionSearch) takeVersion(info *Info) {
 	first, known := s.versions[info.ref.Root]
-	if info.ref.Levels > 0 && (!known || info.Epoch < first.Epoch) {
+	if info.ref.Levels > 0 && info.ref.Root != (format.Hash{}) && (!known || info.Epoch < first.Epoch) {
 		s.versions[info.ref.Root] = *info
 	}
 }

@@ -129,7 +129,7 @@ func TestAFileCannotClaimToBeSmallerThanItsBlocks(t *testing.T) {
 	alice.apply(client.Mkdir("/q", none))
 	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 1 << 30}, "/q", "bob"))
 	for _, size := range []int64{2000, 100 << 10, 3 << 20} {
-		for name, writer := range map[string]user{"/q/f": alice, "/f": bob} {
+		for name, writer := range map[string]user{"/q/f": alice, "/f": bob, "/to-be-moved-in": alice} {
 			content, err := writer.Upload(writer.ctx, name, noise(1, size))
 			writer.ok(err)
 			writer.is(writer.try(client.Write(name, content.Claiming(size*9/10), none)), client.ErrNotSaved)

@@ -70,6 +70,8 @@ type answer struct {
 	tags  format.Path
 	block []byte
 	dir   *answer // set by a view withDir
+	// hidden are the tags of those Children that ErrUnprotected covers.
+	hidden []format.Tag
 }
 
 func (a *answer) refusal() error { return refusals[a.Status] }
@@ -87,9 +89,13 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 	c := v.client
 	r.MayShed = q.After == nil // a listing that has begun is finished
 	r.Walks = v.walks
+	r.MarksHidden = q.Kind == format.List
 	err = c.withPolicy(ctx, func(policy *state.Policy) error {
 		for {
 			at, err := c.locateAgain(ctx, policy, path)
+			if err == errNotReader && v.epoch > 0 && c.keys.token == nil {
+				policy, at, err = v.locateAsThen(ctx, path)
+			}
 			if err != nil {
 				return err
 			}
@@ -106,7 +112,7 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 				if err := v.admit(reading, at.tags); err != nil {
 					return err
 				}
-				a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size, leaseOf(reading.Lease)}, at.name, at.tags, reading.Block, nil}
+				a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size, leaseOf(reading.Lease)}, at.name, at.tags, reading.Block, nil, reading.Hidden}
 				if len(r.Queries) > 1 {
 					a.dir = c.dirOf(path, &at, reading)
 				}
@@ -116,6 +122,16 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 		}
 	})
 	return a, err
+}
+
+// locateAsThen is for one who has been shut out of a directory, and may still read what he could before.
+func (v *View) locateAsThen(ctx context.Context, path string) (*state.Policy, place, error) {
+	then, err := v.client.device.Read(ctx, device.ReadRequest{At: v.epoch, Queries: []format.Query{{Kind: format.Stat}}, ShowsUnprotected: true})
+	if err != nil {
+		return nil, place{}, err
+	}
+	at, err := v.client.keys.locate(ctx, then.Policy, path)
+	return then.Policy, at, err
 }
 
 func (v *View) Stat(ctx context.Context, path string) (Info, error) {
@@ -218,9 +234,11 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 }
 
 // pages yields those of one version of a directory, and stops after an error.
+// If a protection hides some entries, it yields all the others, and then ErrUnprotected.
 func (v *View) pages(ctx context.Context, path string) iter.Seq2[*answer, error] {
 	return func(yield func(*answer, error) bool) {
 		q := format.Query{Kind: format.List, Limit: format.MaxPage}
+		hidesAny := false
 		for a := (answer{}); ; {
 			var err error
 			a, err = v.nextPage(ctx, path, q, a)
@@ -235,10 +253,17 @@ func (v *View) pages(ctx context.Context, path string) iter.Seq2[*answer, error]
 				return
 			}
 			v.client.traffic.countListing(a.Children)
-			if !yield(&a, nil) || !a.More {
+			hidesAny = hidesAny || len(a.hidden) > 0
+			if !yield(&a, nil) {
 				return
 			}
+			if !a.More {
+				break
+			}
 			q.After = &a.Children[len(a.Children)-1].Tag
+		}
+		if hidesAny {
+			yield(nil, ErrUnprotected)
 		}
 	}
 }
@@ -254,6 +279,9 @@ func (v *View) decodePage(ctx context.Context, path string, a *answer, each func
 	var entry format.Entry
 	for i := range a.Children {
 		child := &a.Children[i]
+		if slices.Contains(a.hidden, child.Tag) {
+			continue
+		}
 		child.Decode(&entry)
 		name, err := inside.zone.DecryptName(entry.Name, child.Tag)
 		if err != nil && leadsToProtected(a.policy, append(slices.Clip(a.tags), child.Tag)) {

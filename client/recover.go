@@ -158,12 +158,16 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if r.Forgotten, err = c.listCutOff(ctx, next.device, amendments); err != nil {
 		return nil, err
 	}
+	purged := c.ownPurges()
 	d, err := c.device.Succeed(ctx, next.device, r.Evidence)
 	if err != nil {
 		return nil, err
 	}
 	c.replaceDevice(d)
 	c.keys.home.SetComparisons(nil) // they are of another generation, and only for show
+	if err := c.purgeAgain(ctx, purged); err != nil {
+		c.log.Warn("contents that this device had purged can be read again: remove their files, and purge them anew", "error", err)
+	}
 	return r, nil
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -27,9 +28,9 @@ import (
 //
 // If a directory has lost readers of its own since, so that anything would come back
 // to people who could not read it, it fails with [ErrPermission] and changes nothing.
-// It leaves alone the entries that it cannot restore, and fails at the end with the reason of the first:
-// [ErrPurged], [ErrUnprotected], [ErrPinned], [ErrPermission] for want of keys, [ErrNotSaved] if the servers
-// lack the contents, or [ErrInvalid] for a symlink that no honest client could have saved.
+// It leaves alone the entries that it cannot restore, and fails at the end with the reason of one:
+// [ErrPurged], [ErrUnprotected], [ErrPinned], [ErrOverQuota] for a subdirectory, [ErrPermission] for want of keys or rights,
+// [ErrNotSaved] if the servers lack the contents, or [ErrInvalid] for a symlink that no honest client could have saved.
 func (v *View) Restore(ctx context.Context, name string, progress func(changes int)) error {
 	if progress == nil {
 		progress = func(int) {}
@@ -58,6 +59,8 @@ type restore struct {
 
 	policy     *state.Policy         // the view's
 	unusable   map[format.Hash]error // the roots of contents that the servers would not take
+	fullDirs   []format.Path         // whose entries are left out, for their quotas
+	triedMoves bool
 	freesFirst bool
 	races      int
 }
@@ -89,20 +92,42 @@ func isOvertaken(err error) bool {
 	return slices.ContainsFunc([]error{ErrConflict, ErrExist, ErrNotExist, ErrNotEmpty, ErrPurged}, func(kind error) bool { return errors.Is(err, kind) })
 }
 
-// afterQuota has the next pass make room first, if the rest will then fit.
+// afterQuota undoes moves. If there are none, it has the next pass make room first, if the
+// rest will then fit, or else leave out the subdirectories whose own quotas are too small.
 func (r *restore) afterQuota(ctx context.Context, refusal error) error {
 	plan, err := r.plan(ctx)
-	if err == nil {
-		r.freesFirst, err = plan.fitsQuotas(ctx)
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case r.freesFirst:
+	}
+	if !r.triedMoves {
+		r.triedMoves = true
+		if movedAny, err := plan.undoMoves(ctx); movedAny || err != nil {
+			return cmp.Or(err, errRestoreAgain)
+		}
+	}
+	exceeded, err := plan.exceededQuotas(ctx)
+	if err != nil {
+		return err
+	}
+	top, err := r.view.client.locate(ctx, r.name)
+	if err != nil {
+		return err
+	}
+	r.freesFirst = len(exceeded) == 0
+	leavesOutMore := false
+	for _, q := range exceeded {
+		if !q.OfUser && len(q.Path) > len(top.tags) && !r.isFull(q.Path) {
+			r.fullDirs = append(r.fullDirs, q.Path)
+			leavesOutMore = true
+		}
+	}
+	if r.freesFirst || leavesOutMore {
 		return errRestoreAgain
 	}
 	return refusal
 }
+
+func (r *restore) isFull(dir format.Path) bool { return slices.ContainsFunc(r.fullDirs, dir.Within) }
 
 // RestoreVersion puts back at a path a version of a file or a symlink from that path's [Log].
 // Like [View.Restore], it changes no other name of the file, gives it no new readers, and replaces no scratch file.

@@ -91,9 +91,56 @@ func TestRestoreRemovesNothingWhereTheQuotaIsPassedAlready(t *testing.T) {
 	alice.fillPastABatch("/a", 10)
 	old := alice.keepSnapshot("old")
 	alice.apply(client.Rename("/a", "/b"))
+	alice.fillPastABatch("/b", 10)
 	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 100}, "alice"))
 	alice.is(old.Restore(alice.ctx, "/", nil), client.ErrOverQuota)
 	alice.lists("/", "b")
+}
+
+func TestRestoreUndoesMovesOverAQuota(t *testing.T) {
+	each := []client.Change{client.Mkdir("/p/b", none)}
+	for i := range 300 {
+		each = append(each, client.Rename(fmt.Sprint("/p/a/", i), fmt.Sprint("/p/b/", i)))
+	}
+	for name, moves := range map[string][]client.Change{
+		"a directory":                {client.Rename("/p/a", "/p/b")},
+		"one that has been added to": {client.Rename("/p/a", "/p/b"), client.Mkdir("/p/b/new", none)},
+		"into a new directory":       {client.Mkdir("/p/b", none), client.Rename("/p/a", "/p/b/a")},
+		"each file":                  each,
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, alice, _ := start(t, 1)
+			alice.apply(client.Mkdir("/p", none))
+			alice.fillPastABatch("/p/a", 10)
+			old := alice.keepSnapshot("old")
+			alice.apply(moves...)
+			alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 100}, "/p", "alice"))
+			alice.ok(old.Restore(alice.ctx, "/p", nil))
+			alice.ok(old.Diff(alice.ctx, must(alice.View(alice.ctx)), "/p", func(d client.Difference) error {
+				return fmt.Errorf("%s differs", d.Path)
+			}))
+		})
+	}
+}
+
+func TestRestoreGoesOnPastADirectoryThatItCannotWrite(t *testing.T) {
+	for _, why := range []error{client.ErrPermission, client.ErrOverQuota} {
+		t.Run(why.Error(), func(t *testing.T) {
+			_, alice, bob := start(t, 1)
+			alice.apply(client.Mkdir("/hers", none), alice.file("/hers/f", "old"), alice.file("/hers/moved", "only copy"), alice.file("/main.go", "code"))
+			old := must(bob.View(bob.ctx))
+			alice.apply(alice.file("/hers/f", "new"), client.Rename("/hers/moved", "/moved"), client.Remove("/main.go"))
+			if why == client.ErrPermission {
+				alice.ok(alice.rule("/hers", nil, who("alice"), false))
+			} else {
+				alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 5}, "/hers"))
+			}
+			bob.is(old.Restore(bob.ctx, "/", nil), why)
+			bob.reads("/main.go", "code")
+			bob.reads("/hers/f", "new")
+			bob.reads("/moved", "only copy")
+		})
+	}
 }
 
 func TestRestoreGoesOnPastADirectoryThatItCannotRemove(t *testing.T) {

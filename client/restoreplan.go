@@ -140,7 +140,11 @@ func (p *restorePlan) add(ctx context.Context, s restoreStep) (isWhole bool, _ e
 		return false, nil
 	case isScratch, s.after != nil && p.leavesOut(s.path, s.after):
 		return false, nil
-	case s.removesTree():
+	}
+	if mayWrite, err := p.mayWrite(ctx, s); !mayWrite {
+		return false, err
+	}
+	if s.removesTree() {
 		at, err := p.view.client.locate(ctx, s.from)
 		if err != nil {
 			return false, err
@@ -167,6 +171,30 @@ func (p *restorePlan) add(ctx context.Context, s restoreStep) (isWhole bool, _ e
 		p.steps = append(p.steps, s)
 	}
 	return true, nil
+}
+
+var errNotWriter = because(ErrPermission, "permission denied: not a writer of this directory")
+
+// mayWrite reports whether the rules and quotas let this device take a step, and omits it if not.
+func (p *restorePlan) mayWrite(ctx context.Context, s restoreStep) (bool, error) {
+	c := p.view.client
+	at, err := c.locate(ctx, s.from)
+	if err != nil {
+		return false, err
+	}
+	policy, me, err := c.device.Policy(ctx)
+	if err != nil {
+		return false, err
+	}
+	switch dir := at.tags[:max(len(at.tags)-1, 0)]; {
+	case !policy.MayWrite(me, policy.Rule(dir)):
+		p.omit(s.path, errNotWriter)
+	case p.isFull(dir):
+		p.omit(s.path, ErrOverQuota)
+	default:
+		return true, nil
+	}
+	return false, nil
 }
 
 // addEmptying removes a directory one entry at a time, and keeps it if any of them stays.
@@ -237,8 +265,11 @@ func isImpossible(info *Info) bool {
 
 func (p *restorePlan) omit(name string, why error) {
 	p.omitted[name] = why
-	p.lacksSome = p.lacksSome || why == errNotReader || why == errNotStored || why == errBarred
+	p.lacksSome = p.lacksSome || why == errNotReader || why == errNotStored || why == errBarred || isByPolicy(why)
 }
+
+// isByPolicy reports whether an entry is left out for a reason that an administrator can lift.
+func isByPolicy(why error) bool { return why == errNotWriter || why == ErrOverQuota }
 
 // omitIfUnreadable returns the error of a listing, unless it concerns only that directory.
 func (p *restorePlan) omitIfUnreadable(dir string, err error) error {
@@ -275,7 +306,8 @@ func (p *restorePlan) omissions() error {
 	if len(p.omitted) == 0 {
 		return nil
 	}
-	first := slices.Min(slices.Collect(maps.Keys(p.omitted)))
+	names := slices.Sorted(maps.Keys(p.omitted))
+	first := names[max(slices.IndexFunc(names, func(name string) bool { return isByPolicy(p.omitted[name]) }), 0)]
 	why, unremoved := p.omitted[first], ""
 	if p.lacksSome && len(p.removals) > 0 && !p.freesFirst {
 		unremoved = ", and what has been added since is still there"

@@ -40,15 +40,15 @@ type quotaForecast struct {
 	changes  map[format.QuotaID]*quotaChange
 }
 
-// fitsQuotas reports whether every quota would allow the plan's result.
-func (p *restorePlan) fitsQuotas(ctx context.Context) (bool, error) {
+// exceededQuotas returns those that would not allow the plan's result.
+func (p *restorePlan) exceededQuotas(ctx context.Context) (exceeded []*format.Quota, _ error) {
 	policy, me, err := p.view.client.device.Policy(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	top, err := p.view.client.locate(ctx, p.name)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	f := &quotaForecast{p, policy, policy.Devices[me].User, map[format.QuotaID]*quotaChange{}}
 	for range p.parents {
@@ -62,7 +62,7 @@ func (p *restorePlan) fitsQuotas(ctx context.Context) (bool, error) {
 			before[id] = q.growth()
 		}
 		if err := f.addStep(ctx, s); err != nil {
-			return false, err
+			return nil, err
 		}
 		for id, q := range f.changes {
 			step := q.growth().Minus(before[id])
@@ -74,14 +74,14 @@ func (p *restorePlan) fitsQuotas(ctx context.Context) (bool, error) {
 	ids := slices.Sorted(maps.Keys(f.changes))
 	counters, _, err := p.now.quotaCounters(ctx, top.tags, ids)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	for i, id := range ids {
 		if q := &policy.Quotas[id]; q.Base != nil && wouldExceed(q, q.Base.Plus(counters[i]), f.changes[id]) {
-			return false, nil
+			exceeded = append(exceeded, q)
 		}
 	}
-	return true, nil
+	return exceeded, nil
 }
 
 func wouldExceed(q *format.Quota, used format.Usage, change *quotaChange) bool {

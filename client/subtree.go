@@ -52,16 +52,18 @@ type Listing struct {
 }
 
 // List returns the directory at path, which Top or an earlier listing described as dir.
+// With [ErrUnprotected] it also returns the entries that are not hidden.
 func (s *Subtree) List(ctx context.Context, path string, dir *Info) (Listing, error) {
 	listing, isKnown := s.recall(ctx, path, dir)
+	var err error
 	if !isKnown {
-		var err error
-		if listing, err = s.fetch(ctx, path); err != nil {
-			return Listing{}, fail("list", path, err)
-		}
+		listing, err = s.fetch(ctx, path)
+	}
+	if err != nil && err != ErrUnprotected {
+		return Listing{}, fail("list", path, err)
 	}
 	slices.SortFunc(listing.Entries, func(a, b *Info) int { return strings.Compare(a.Name, b.Name) })
-	return listing, nil
+	return listing, fail("list", path, err)
 }
 
 func (s *Subtree) fetch(ctx context.Context, path string) (listing Listing, err error) {
@@ -73,7 +75,7 @@ func (s *Subtree) fetch(ctx context.Context, path string) (listing Listing, err 
 		if err != nil {
 			return listing, err
 		}
-		if len(a.Children) > 0 {
+		if len(a.Children) > 0 && len(a.hidden) == 0 {
 			s.view.client.cache.PutMemo(pageKey(a.Tree, number), codec.Encode(codePage(a.Answer)))
 		}
 		s.view.client.activity.NoteVerified()
@@ -109,7 +111,7 @@ func (s *Subtree) recall(ctx context.Context, path string, dir *Info) (listing L
 }
 
 func (s *Subtree) add(ctx context.Context, listing *Listing, path string, page *answer) error {
-	listing.Unnamed += len(page.Children)
+	listing.Unnamed += len(page.Children) - len(page.hidden)
 	_, err := s.view.decodePage(ctx, path, page, func(info Info) bool {
 		listing.Entries = append(listing.Entries, &info)
 		listing.Unnamed--

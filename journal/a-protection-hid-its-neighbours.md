@@ -11,7 +11,8 @@ Date: 2027-01-09. Status: fixed.
 **Fix.** A diff reports the hidden directory as unreadable, and goes on. When the verifier would hide too much, the device asks the client for the path's old tags: it reads the names, which are checked against
 their tags, and encrypts them with the old keys. That costs two reads, and only in this case. A job, or a device that lacks those keys, still hides all of the outer directory.
 
-**Still open.** An old listing fails as a whole if it has a symlink on the way to a directory that is protected now (`TestAListingGoesOnPastAHiddenSymlink`).
+**Symlinks.** An old listing also failed as a whole if it had a symlink on the way to a directory that is protected now.
 Leaving that symlink out with a warning was tried, and undone: `get -r --delete` then succeeded, and deleted its local copy (`get-at-drops-a-hidden-symlink-and-succeeds`).
+Now a listing gives all other entries, and then fails. So do `ls`, `restore` and `get -r`, which deletes nothing in that folder. A mounted snapshot opens the others by name, and still cannot list them.
 
-**Tests.** `TestADiffGoesOnPastWhatAProtectionHides`, `TestAProtectionUnderNewKeysHidesOnlyItsOwnPast`, and the scenarios `protecting-a-subdirectory-hides-its-neighbours-past` and `protecting-a-directory-blocks-restore-around-it`.
+**Tests.** `TestAListingGoesOnPastAHiddenSymlink`, `TestCommandsGoOnPastAHiddenSymlink`, `TestADiffGoesOnPastWhatAProtectionHides`, `TestAProtectionUnderNewKeysHidesOnlyItsOwnPast`, and the scenarios `protecting-a-subdirectory-hides-its-neighbours-past` and `protecting-a-directory-blocks-restore-around-it`.

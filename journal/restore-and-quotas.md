@@ -14,7 +14,10 @@ A first version let a result pass that was over the limit but no larger than the
 
 An independent test of the fix found two more refusals. The sum counted purged files, which it now leaves out. And renames in a directory that was over its quota could no longer be undone, so each is now one group.
 
-**What is left.** Over a quota, a move of more than 256 entries to another directory cannot be undone by a restore. If others fill the quota or the servers fail after that, the removed entries are only in the history until the restore is run again.
+Over a quota, a move of more than 256 entries to another directory could still not be undone, since no update held both halves. After a quota's refusal, a restore now renames back each entry that has only been moved (`restoremoves.go`).
+It leaves moved entries that have changed too, since a refusal could then follow, and leave them under neither the old contents nor the new name.
+
+**What is left.** If others fill the quota or the servers fail after that, the removed entries are only in the history until the restore is run again.
 A directory that is too large for one update, and gives way to a file, is emptied first.
 
-**Tests.** `restore-cannot-undo-renames-over-a-quota`, `restore-counts-a-purged-file-against-the-quota`, `restore-removes-a-file-without-its-replacement`, `restore-under-a-quota-never-succeeds`, `TestRestoreMakesRoomOnlyIfItsResultFits`.
+**Tests.** `TestRestoreUndoesMovesOverAQuota`, `restore-cannot-undo-renames-over-a-quota`, `restore-counts-a-purged-file-against-the-quota`, `restore-removes-a-file-without-its-replacement`, `restore-under-a-quota-never-succeeds`, `TestRestoreMakesRoomOnlyIfItsResultFits`.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,17 +47,17 @@ func newLs(a *app) *cobra.Command {
 					describe = a.longLine
 				}
 				lines, err := a.list(ctx, c, arg, describe)
-				if err != nil {
+				if err != nil && lines == nil {
 					return err
 				}
 				if asJSON {
-					return printEncodedList(a.stdout, len(lines), func(i int) string { return lines[i].before })
+					return cmp.Or(printEncodedList(a.stdout, len(lines), func(i int) string { return lines[i].before }), err)
 				}
 				out := bufio.NewWriterSize(a.stdout, 64<<10)
 				for _, line := range lines {
 					fmt.Fprintln(out, line.before+printable(line.name)+line.after)
 				}
-				return out.Flush()
+				return cmp.Or(out.Flush(), err)
 			})
 		},
 	}
@@ -111,12 +112,18 @@ func octalMode(mode fs.FileMode) string {
 	return fmt.Sprintf("%o%03o", special, uint32(mode.Perm()))
 }
 
+// list returns the other lines along with its error if a protection hides some entries.
 func (a *app) list(ctx context.Context, c *client.Client, arg string, describe func(*client.Info) listLine) (lines []listLine, err error) {
 	tree, name, err := a.treeOf(ctx, c, arg)
 	if err != nil {
 		return nil, err
 	}
+	var hidden error
 	for info, err := range tree.List(ctx, name) {
+		if errors.Is(err, client.ErrUnprotected) {
+			hidden = err
+			break
+		}
 		if errors.Is(err, client.ErrNotDir) {
 			info, err = tree.Stat(ctx, name)
 		}
@@ -127,7 +134,7 @@ func (a *app) list(ctx context.Context, c *client.Client, arg string, describe f
 		lines = append(lines, describe(&info))
 	}
 	slices.SortFunc(lines, func(x, y listLine) int { return strings.Compare(x.name, y.name) })
-	return lines, nil
+	return lines, hidden
 }
 
 // printable quotes text from other users if it could pass for several lines,

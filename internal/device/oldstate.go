@@ -40,9 +40,7 @@ func (hi *history) readOldState(ctx context.Context, r ReadRequest) (*ReadResult
 	for i := 0; err == nil && i < len(r.Queries); i++ {
 		query, found := &r.Queries[i], &reading.Found[i]
 		if !r.ShowsUnprotected && !verify.SignedByPresentWriter(reading.Policy, hi.KnownPolicy(), query.Path, found) {
-			err = hi.refuseUnprotected(ctx, reading.Policy, func(now *state.Policy, paths verify.OldPaths) bool {
-				return verify.BeforeProtection(reading.Policy, now, paths, query, found)
-			})
+			err = hi.hideUnprotected(ctx, reading, query, *found, r.MarksHidden)
 		}
 		if rule := reading.Policy.Rule(query.Path); err == nil && rule.Chain > 0 {
 			err = hi.checkOnChain(ctx, reading, rule, found)
@@ -52,6 +50,31 @@ func (hi *history) readOldState(ctx context.Context, r ReadRequest) (*ReadResult
 		return nil, err
 	}
 	return reading, nil
+}
+
+// hideUnprotected is refuseUnprotected for an answer. With mayMark, it only marks the hidden entries of a directory that is not hidden itself.
+func (hi *history) hideUnprotected(ctx context.Context, reading *ReadResult, query *format.Query, found state.Answer, mayMark bool) error {
+	all := found.Children
+	refuseWith := func(children []state.DirEntry) error {
+		found.Children = children
+		return hi.refuseUnprotected(ctx, reading.Policy, func(now *state.Policy, paths verify.OldPaths) bool {
+			return verify.BeforeProtection(reading.Policy, now, paths, query, &found)
+		})
+	}
+	if err := refuseWith(all); err != ErrUnprotected || !mayMark {
+		return err
+	}
+	if err := refuseWith(nil); err != nil {
+		return err
+	}
+	for i := range all {
+		if err := refuseWith(all[i : i+1]); err == ErrUnprotected {
+			reading.Hidden = append(reading.Hidden, all[i].Tag)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // refuseUnprotected fails with ErrUnprotected if an answer under an old policy is hidden. Only

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"path"
 	"sync"
@@ -260,6 +261,9 @@ func (s *snapshot) stat(ctx context.Context, at string, _ bool) (client.Info, er
 		return s.root, nil
 	}
 	entries, err := s.open(ctx, path.Dir(at))
+	if errors.Is(err, client.ErrUnprotected) { // That may concern only a neighbour.
+		return s.view.Stat(ctx, at)
+	}
 	if err != nil {
 		return client.Info{}, err
 	}

@@ -204,12 +204,9 @@ func (g *getter) getDir(name, local string, info *client.Info, old fs.FileInfo) 
 	case name != "/" && !hasAttributes(old, narrowest(info.Mode, old.Mode()), info.ModTime):
 		g.Report(newChange(SetAttributes, local, info.Mode, 0))
 	}
-	listing, err := g.tree.List(g.ctx, name, info)
-	if err != nil {
-		return err
-	}
+	listing, err := g.tree.List(g.ctx, name, info) // which can give a part, and fail
 	wasThere := old != nil && old.IsDir()
-	if g.Delete && wasThere {
+	if g.Delete && wasThere && err == nil {
 		g.do(func() error { return g.noteExtras(name, local, listing) })
 	}
 	siblings := &siblings{root: g.root, dir: local, observer: g.observer}
@@ -217,7 +214,7 @@ func (g *getter) getDir(name, local string, info *client.Info, old fs.FileInfo) 
 	for _, child := range listing.Entries {
 		g.do(func() error { return g.getEntry(name, siblings, child, wasThere) })
 	}
-	return nil
+	return err
 }
 
 // getEntry decides what becomes of each entry below the top.

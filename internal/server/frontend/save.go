@@ -73,7 +73,7 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 	case f.Blocks.Full() && (grows(structure) || len(r.Blocks) > 0 || s.tooLargeForReserve(structure, size)) && f.Blocks.StillFull():
 		v.entry = ledger.Entry{Structure: structure.Redact(), Void: true}
 		v.stored = true
-	case understatesCarried(s.underQuota(policy, structure.Update.Changes), r.Blocks):
+	case understatesCarried(countable(policy, structure.Update.Changes), r.Blocks):
 		v.entry = ledger.Entry{Structure: structure.Redact(), Void: true}
 		v.stored = true
 	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed):

@@ -20,14 +20,13 @@ func understates(n *format.Content, stored uint64) bool {
 	return stored > n.Size && stored-n.Size > n.Size/64+64
 }
 
-// underQuota returns the contents of an update that a directory's quota, or the session's user's, would count.
-func (s *session) underQuota(p *state.Policy, changes []format.Change) (contents []*format.Content) {
+// countable returns the contents of an update, if there is any quota. Wherever they are saved, a rename can bring them under that.
+func countable(p *state.Policy, changes []format.Change) (contents []*format.Content) {
 	if !p.HasQuotas() {
 		return nil
 	}
-	hasOwn := p.QuotaLike(&format.Quota{OfUser: true, User: s.user}) != nil
 	for i := range changes {
-		if c := &changes[i]; c.Content.Levels > 0 && (hasOwn || len(p.QuotasOver(c.Path)) > 0) {
+		if c := &changes[i]; c.Content.Levels > 0 {
 			contents = append(contents, &c.Content)
 		}
 	}
@@ -53,7 +52,7 @@ func understatesCarried(contents []*format.Content, carried [][]byte) bool {
 
 // checkSizes judges the others, which are known to be stored.
 func (s *session) checkSizes(ctx context.Context, v *save, step func()) error {
-	contents := s.underQuota(s.frontend.Ledger.Tip().State.Policy, v.entry.Structure.Update.Changes)
+	contents := countable(s.frontend.Ledger.Tip().State.Policy, v.entry.Structure.Update.Changes)
 	if len(contents) == 0 {
 		return nil
 	}

@@ -1,10 +1,13 @@
 package ledger_test
 
 import (
+	"errors"
 	"maps"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
@@ -65,5 +68,19 @@ func (c *cooler) checkSnapshots(twin *fx.Server) {
 				c.t.Fatalf("a sweep would free a file of the snapshot at size %d", s.Size)
 			}
 		}
+	}
+}
+
+func TestLostHistoryDoesNotStopSweeps(t *testing.T) {
+	openbug.Expect(t)
+	c := newCooler(newWanderer(t, 0))
+	c.update(c.write("a"))
+	c.update(c.write("a"))
+	c.coolAll()
+	clear(c.blockStore.blocks)
+	if err := c.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); errors.Is(err, ledger.ErrLost) {
+		openbug.Shown(t, "a sweep gives up: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
 	}
 }
