@@ -1,4 +1,6 @@
-# Under `--stale`, a writer's refusal for an old type is inherent
+# Under `--stale`, a writer was refused for a former directory
+
+Date: 2027-01-09. Status: fixed. We first took it for inherent, as follows. The fix is at the end.
 
 **The problem.** If another machine has put a file in a directory's place, or the reverse, an `open` for writing can fail with `EISDIR` or `ENOTDIR` while the view lasts. It was listed as an open bug.
 
@@ -21,3 +23,14 @@ With `--allow-other` the same goes for a mode, which the kernel checks against a
 **What holds.** The refused call changes nothing, and succeeds once the view ends: after ten seconds at most, or with the device's next update.
 `TestAWriterThatAStaleViewMisleadsChangesNothingAndGetsInOnceThatEnds` checks the second through the kernel, in both directions.
 It replaces `TestAStaleViewShowsAWriterNoDirectoryThatAFileHasReplaced`, which demanded a fresh answer to every lookup of a directory.
+
+## The fix
+
+An independent test of the mount then showed a wrong answer with the same cause: `mkdir -p` of a directory that another machine had removed exited with 0, and made nothing.
+
+So a directory's lookup is now confirmed too: by a lease if one serves, and otherwise by a fresh read. If it is the same directory with the same attributes, the view's answer is given, and the view lasts.
+The read is spared for a thread that `/proc` shows to be in `stat`, or in an `open` for reading. Confirming for every thread passed the same tests, but would leave `--stale` little to gain where no lease serves.
+
+**Cost**, only without a lease: a look at `/proc` for each directory on a path, and a round trip for each if the caller is no such reader, or the mount may not trace it. Not measured.
+
+**Tests.** `stale-writer-is-refused-for-a-former-directory`, `stale-mkdir-p-succeeds-and-makes-nothing`, `stale-writer-is-refused-for-a-former-mode`.

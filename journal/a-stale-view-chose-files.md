@@ -15,7 +15,7 @@ renamed on condition of its ID. A thread that was led to it by a path which it h
 
 **Cost.** Without a lease, a round trip for each file's lookup and each `opendir`. Not measured.
 
-**Left.** The kernel still refuses a writer for a directory's old type or mode. With `--allow-other`, `chdir` sends no request of its own, and so is not confirmed.
+**Left.** With `--allow-other`, `chdir` sends no request of its own, and so is not confirmed.
 
 **Tests.** `stale-open-overwrites-a-renamed-file`, `stale-fchmod-changes-a-renamed-file`, `stale-lock-is-taken-on-a-renamed-file`, `stale-rmdir-empties-another-directory`,
 `stale-mount-refuses-a-lock-after-its-own-rename`, `stale-mount-shows-a-later-write-first`, `TestADirectoryThatAStaleViewHasGivenIsNotChangedUnderItsNewName`.

@@ -1,11 +1,17 @@
-# A watch keeps its home from being mounted
+# A watch kept its home from being mounted
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed.
 
 **Found by** an independent test of commands. `mount` gave up while `watch` ran on the same home.
 
-**Cause.** A mount must hold the home itself, and only `cache go` gives way.
+**Cause.** A mount must hold the home itself, and no command gave way to it.
 
-**State.** Not tried yet. Start the mount first.
+**Fix.** A mount claims the home over its socket. `watch`, `web`, `listen`, `audit --follow` and `cache serve` then give it up, with their guests, and go on as the mount's guests. They move again when that ends.
+Each carries a bookmark: `watch` the last epoch that it has printed, and the servers their secret. A server's port stays open in its own process, which lends it to each host.
 
-**Test.** `watch-keeps-its-home-from-being-mounted`, which is expected to fail.
+**What was not built.** As a guest of `watch`, the mount would end with that. Listening anew on the same port would leave a moment in which another account can take a build cache's port.
+
+**Left.** Nothing moves under an alarm, for a mount of another account or container, or while `mount --at` or a command that streams its input runs there: those would end.
+HTTP requests that are under way at a move are cut off.
+
+**Test.** `watch-keeps-its-home-from-being-mounted`.

@@ -35,7 +35,7 @@ it goes on after them, names them, and exits with 1.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if follow {
-				return a.stayWithClient(cmd, a.followAudit)
+				return a.stayAndMove(cmd, a.followAudit)
 			}
 			a.piped = true // it may take long, so other commands are let in
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {

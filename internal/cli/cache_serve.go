@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/buildcache"
 	"forkguard.dev/forkguard/internal/access/localhttp"
 )
@@ -43,9 +45,16 @@ programs of this account on this machine, and no web page. Others need its secre
 			if err != nil {
 				return err
 			}
-			return a.stayWithClient(cmd, a.withCache(dir, stale, func(ctx context.Context, store *buildcache.Store) error {
-				return a.serveHTTP(ctx, store, listen, secret)
-			}))
+			release, err := a.keepPort(listen)
+			if err != nil {
+				return fmt.Errorf("--listen: %w; give a free HOST:PORT of this machine", err)
+			}
+			defer release()
+			return a.stayAndMove(cmd, func(serving context.Context, c *client.Client) error {
+				return a.withCache(dir, stale, func(_ context.Context, store *buildcache.Store) error {
+					return a.serveHTTP(serving, store, secret)
+				})(cmd.Context(), c) // What it has taken is saved before it gives way.
+			})
 		},
 	}
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `HOST:PORT` to serve on; another account can take a fixed port first")
@@ -74,12 +83,16 @@ func (a *app) readSecret(file string) (string, error) {
 	return secret, err
 }
 
-func (a *app) serveHTTP(ctx context.Context, store *buildcache.Store, listen, secret string) error {
-	server, err := localhttp.Listen(listen, secret)
+func (a *app) serveHTTP(ctx context.Context, store *buildcache.Store, secret string) error {
+	listener, err := net.FileListener(a.move.port)
 	if err != nil {
-		return fmt.Errorf("--listen: %w; give a free HOST:PORT of this machine", err)
+		return err
 	}
-	fmt.Fprintln(a.stdout, server.URL())
+	random, isNew := a.keptSecret()
+	server := localhttp.NewServer(listener, secret, random)
+	if isNew {
+		fmt.Fprintln(a.stdout, server.URL())
+	}
 	ctx, stop := context.WithCancel(ctx)
 	var checking sync.WaitGroup
 	defer checking.Wait()

@@ -129,9 +129,7 @@ type hostMount interface {
 	ExpectOwnCalls()
 	// Fenced returns a context whose updates are fenced by the mount's locks.
 	Fenced(ctx context.Context, process uint32) context.Context
-	// ConfirmLocks fails if one of those is lost.
-	ConfirmLocks(context.Context) error
-	// LostLocks describes the ones that are known to be.
+	// LostLocks describes those that are known to be lost.
 	LostLocks() []string
 }
 
@@ -184,6 +182,7 @@ func (a *app) relay(ctx context.Context, visit *cmdproxy.Visit) error {
 // It cannot be a guest, and a holder like itself never ends, so --timeout bounds
 // its wait for the home.
 func (a *app) holdClient(cmd *cobra.Command, o client.Options, do job) error {
+	a.mounts = true
 	waiting, cancel := context.WithTimeout(cmd.Context(), a.timeout)
 	defer cancel()
 	c, _, err := a.await(waiting, o, false)
@@ -194,24 +193,6 @@ func (a *app) holdClient(cmd *cobra.Command, o client.Options, do job) error {
 		return err
 	}
 	return a.reside(cmd.Context(), c, do)
-}
-
-// stayWithClient is holdClient for a command that can as well be the guest of
-// another that stays.
-func (a *app) stayWithClient(cmd *cobra.Command, do job) error {
-	ctx := cmd.Context()
-	a.stays = true
-	if a.hosted != nil {
-		return a.monitored(ctx, a.hosted, a.afterDeferred(a.confirming(do)))
-	}
-	c, visit, err := a.await(ctx, client.Options{NoLeases: a.brief}, true) // a job that is killed must not leave a lease in the way
-	if err != nil {
-		return err
-	}
-	if visit != nil {
-		return a.relay(ctx, visit)
-	}
-	return a.reside(ctx, c, do)
 }
 
 func (a *app) reside(ctx context.Context, c *client.Client, do job) error {
@@ -239,13 +220,17 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 	o.NeverShed = true
 	o.Home, o.Passphrase, o.Logger = a.home, a.passphrase, cmp.Or(o.Logger, slog.New(warnings{a}))
 	ask := func() *cmdproxy.Visit {
+		if a.mounts {
+			cmdproxy.Claim(ctx, a.home)
+		}
 		if !mayVisit {
 			return nil
 		}
 		return cmdproxy.Ask(ctx, a.home, cmdproxy.Request{
 			Args: a.args, Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns, Process: cmdproxy.ThisProcess(),
 			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), Resumes: a.brief, SwapsNotes: a.swapsNotes,
-		})
+			Movable: a.move.isPossible, Moved: a.move.hasHappened, Bookmark: a.move.bookmark,
+		}.WithPort(a.move.port))
 	}
 	if visit := ask(); visit != nil { // first, as a guest needs no passphrase
 		return nil, visit, nil
@@ -314,7 +299,12 @@ func (a *app) askPassphrase(key, variable, prompt string) ([]byte, error) {
 // as long as residing lasts, and not at all if it is nil.
 func (a *app) host(holding, residing context.Context, c *client.Client) (stop func(), err error) {
 	accept := func(r cmdproxy.Request) bool {
-		if a.notesOnly && !r.SwapsNotes {
+		if r.Claims {
+			a.yieldToMount(c, r)
+			return false
+		}
+		wouldBeUnfenced := r.Moved && a.mounts && a.mounted.Load() == nil
+		if a.notesOnly && !r.SwapsNotes || wouldBeUnfenced {
 			return false
 		}
 		if a.brief && r.Endless && !r.Resumes {
@@ -329,13 +319,22 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		if r.Endless {
 			defer context.AfterFunc(residing, cancel)()
 		}
+		if r.Endless && !r.Movable && !r.Resumes {
+			a.move.immovables.Add(1)
+			defer a.move.immovables.Add(-1)
+		}
 		run := &app{
+			move: move{bookmark: r.Bookmark, port: r.Port()},
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
 			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID(), process: r.Process.LocalID()},
 		}
 		run.mounted.Store(a.mounted.Load())
 		code := run.run(ctx)
 		outlivesHost := run.stays && (holding.Err() != nil || residing.Err() != nil)
+		if code == 0 && outlivesHost && r.Movable && (r.Moved || a.move.isClaimed.Load()) {
+			s.MoveOn(run.move.bookmark)
+			return 0
+		}
 		if code == 0 && outlivesHost && !run.brief {
 			run.say("forkguard: the process that held this home has stopped, and this command with it: start it again")
 			return exitFailed

@@ -73,7 +73,7 @@ over TCP and UDP on this port. Set on-alarm here, since a fork shows here first.
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.peering.listen, a.offline = args[0], true
-			return a.stayWithClient(cmd, func(ctx context.Context, c *client.Client) error {
+			return a.stayAndMove(cmd, func(ctx context.Context, c *client.Client) error {
 				for c.Status().Alarm == nil {
 					select {
 					case <-ctx.Done():

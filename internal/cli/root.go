@@ -56,7 +56,9 @@ type app struct {
 	offline    bool   // it can do without servers, so it does not wait for them at the end
 
 	notesOnly bool           // it takes no guests but those that swap notes
-	giveWay   func()         // has a brief command leave the home to one that needs it for longer
+	mounts    bool           // it must hold the home itself
+	move      move           // see stay.go
+	giveWay   func()         // has it leave the home to one that needs it more, unless nil
 	prompting atomic.Bool    // for a passphrase
 	hosted    *client.Client // the host's, if this is another process's command
 	guest     *guest         // is set with hosted

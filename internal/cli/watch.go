@@ -26,7 +26,7 @@ two paths. Each change is verified, as a read is. Other commands keep working.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.stayWithClient(cmd, func(ctx context.Context, c *client.Client) error {
+			return a.stayAndMove(cmd, func(ctx context.Context, c *client.Client) error {
 				err := a.printChanges(ctx, c, args[0], asJSON)
 				if ctx.Err() != nil {
 					return nil // A signal is the usual way to end.
@@ -57,18 +57,30 @@ func (a *app) printChange(c client.RecentChange, asJSON bool) error {
 	return err
 }
 
-func (a *app) printChanges(ctx context.Context, c *client.Client, arg string, asJSON bool) error {
+// startWatching goes on from the bookmark, if the command has moved.
+func (a *app) startWatching(ctx context.Context, c *client.Client, arg string) (*client.Watcher, error) {
 	path := remote(arg)
+	if a.move.bookmark != "" {
+		return c.WatchFrom(ctx, path, a.move.bookmark)
+	}
 	starting, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	if err := checkSlashes(starting, c, arg); err != nil {
-		return err
+		return nil, err
 	}
 	watcher, err := c.Watch(starting, path)
+	if err == nil {
+		a.say("forkguard: watching %s", path)
+	}
+	return watcher, err
+}
+
+func (a *app) printChanges(ctx context.Context, c *client.Client, arg string, asJSON bool) error {
+	watcher, err := a.startWatching(ctx, c, arg)
 	if err != nil {
 		return err
 	}
-	a.say("forkguard: watching %s", path)
+	defer func() { a.move.bookmark = watcher.Bookmark() }()
 	for {
 		changes, err := watcher.Next(ctx)
 		if err != nil {

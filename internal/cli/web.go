@@ -30,12 +30,21 @@ all is well, recent changes, the nodes, the notes compared, and any fork. The
 address is secret, since the page shows file names. Other commands keep working.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.stayWithClient(cmd, func(ctx context.Context, c *client.Client) error {
-				server, err := web.Listen(port)
+			release, err := a.keepPort(fmt.Sprintf("127.0.0.1:%d", port))
+			if err != nil {
+				return err
+			}
+			defer release()
+			return a.stayAndMove(cmd, func(ctx context.Context, c *client.Client) error {
+				listener, err := net.FileListener(a.move.port)
 				if err != nil {
 					return err
 				}
-				fmt.Fprintln(a.stdout, server.URL())
+				secret, isNew := a.keptSecret()
+				server := web.NewServer(listener, secret)
+				if isNew {
+					fmt.Fprintln(a.stdout, server.URL())
+				}
 				return server.Serve(ctx, func(ctx context.Context) *web.Page { return gatherPage(ctx, c, min(a.timeout, 5*time.Second)) })
 			})
 		},

@@ -11,7 +11,21 @@ import (
 var ErrHostGone = errors.New("the process that holds this home ended while it ran the command; an update may still apply")
 
 // A Visit is a command that a host has accepted.
-type Visit struct{ link *link }
+type Visit struct {
+	link     *link
+	bookmark string
+	movesOn  bool
+}
+
+// Bookmark reports, after Relay, whether the command is to go on elsewhere, and from where.
+func (v *Visit) Bookmark() (bookmark string, movesOn bool) { return v.bookmark, v.movesOn }
+
+// Claim asks the home's host, if it has one, to give the home up.
+func Claim(ctx context.Context, home string) {
+	if visit := Ask(ctx, home, Request{Claims: true, Files: FilesID()}); visit != nil {
+		visit.link.Close()
+	}
+}
 
 // Ask offers a command to the home's host. It returns nil if there is no host
 // or it declines, and then the command has not started.
@@ -25,10 +39,10 @@ func Ask(ctx context.Context, home string, r Request) *Visit {
 		return nil
 	}
 	defer context.AfterFunc(ctx, func() { c.Close() })()
-	l := newLink(c)
+	l := newLink(&lender{c.(*net.UnixConn), r.port})
 	if l.send(r) == nil {
 		if m, err := l.receive(); err == nil && m.Kind == accepted {
-			return &Visit{l}
+			return &Visit{link: l}
 		}
 	}
 	c.Close()
@@ -57,6 +71,9 @@ func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
 			s.Err.Write(m.Data)
 		case wantInput:
 			wanted <- struct{}{}
+		case movesOn:
+			v.bookmark = string(m.Data)
+			v.movesOn = true
 		case exited:
 			return m.Code, nil
 		}

@@ -19,6 +19,8 @@ const maxGuests = 256
 type Streams struct {
 	In       io.Reader
 	Out, Err io.Writer
+	// MoveOn, which only a host has, tells the guest to go on elsewhere once this run has ended.
+	MoveOn func(bookmark string)
 }
 
 // A Host runs commands for guests.
@@ -85,7 +87,7 @@ func (h Host) Serve(ctx context.Context, home string) (stop func(), err error) {
 	running.Go(func() {
 		for {
 			room <- struct{}{}
-			c, err := l.Accept()
+			c, err := l.AcceptUnix()
 			if errors.Is(err, net.ErrClosed) {
 				return
 			}
@@ -95,7 +97,7 @@ func (h Host) Serve(ctx context.Context, home string) (stop func(), err error) {
 					time.Sleep(time.Second)
 					return
 				}
-				h.attend(ctx, newLink(c), desk)
+				h.attend(ctx, &borrower{UnixConn: c}, desk)
 			})
 		}
 	})
@@ -125,7 +127,8 @@ func listen(home string) (l *net.UnixListener, err error) {
 	return l, nil
 }
 
-func (h Host) attend(ctx context.Context, l *link, desk *reception) {
+func (h Host) attend(ctx context.Context, c *borrower, desk *reception) {
+	l := newLink(c)
 	defer l.Close()
 	l.sending = &desk.sending
 	ctx, cancel := context.WithCancel(ctx)
@@ -133,7 +136,10 @@ func (h Host) attend(ctx context.Context, l *link, desk *reception) {
 
 	var r Request
 	l.SetReadDeadline(time.Now().Add(5 * time.Second))
-	if l.in.Decode(&r) != nil || ctx.Err() != nil || !h.Accept(r) || !desk.enter() {
+	err := l.in.Decode(&r)
+	r.port = c.port
+	defer r.port.Close()
+	if err != nil || ctx.Err() != nil || !h.Accept(r) || !desk.enter() {
 		return
 	}
 	defer desk.leave()
@@ -148,7 +154,8 @@ func (h Host) attend(ctx context.Context, l *link, desk *reception) {
 		defer cancel()
 		in.listen()
 	}()
-	code := h.Run(ctx, r, Streams{in, guestOutput{l, stdout}, guestOutput{l, stderr}})
+	moveOn := func(bookmark string) { l.send(message{Kind: movesOn, Data: []byte(bookmark)}) }
+	code := h.Run(ctx, r, Streams{in, guestOutput{l, stdout}, guestOutput{l, stderr}, moveOn})
 	l.send(message{Kind: exited, Code: code})
 }
 

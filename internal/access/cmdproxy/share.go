@@ -1,7 +1,7 @@
 // Package cmdproxy lets the process that holds a home run commands for others.
 //
 // The host listens on a Unix socket in the home. A guest sends its arguments
-// and then relays the command's standard streams. Descriptors are not passed:
+// and then relays the command's standard streams. Their descriptors are not passed:
 // a host cannot interrupt a read of someone else's pipe, and it must be able to
 // tell the end of the input from the death of the guest.
 package cmdproxy
@@ -35,6 +35,12 @@ type Request struct {
 	Endless bool
 	// Resumes is set if such a command starts again elsewhere when its host ends.
 	Resumes bool
+	// Claims is set if this is no command, but a mount that needs the home itself.
+	Claims bool
+	// Movable is set if the command can go on elsewhere from a bookmark, and Moved if it is doing so from Bookmark.
+	Movable, Moved bool
+	Bookmark       string
+	port           *os.File // see port.go
 	// SwapsNotes is set for note and compare, which wait for no server and for no reader.
 	SwapsNotes bool
 	Process    Process // the guest's
@@ -83,6 +89,8 @@ const (
 	inputEnded
 	inputFailed
 	interrupted
+	// From the host, before exited.
+	movesOn
 )
 
 type message struct {

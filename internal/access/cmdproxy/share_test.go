@@ -37,7 +37,7 @@ func TestRelay(t *testing.T) {
 	rand.Read(data)
 	var out, said bytes.Buffer
 	visit := Ask(t.Context(), home, Request{Args: []string{"a", "b"}})
-	code, err := visit.Relay(t.Context(), Streams{bytes.NewReader(data), &out, &said})
+	code, err := visit.Relay(t.Context(), Streams{In: bytes.NewReader(data), Out: &out, Err: &said})
 	if code != 7 || err != nil || !bytes.Equal(out.Bytes(), data) || said.String() != "[a b]" {
 		t.Fatalf("exit %d, %v, %d bytes, said %q", code, err, out.Len(), &said)
 	}
@@ -70,7 +70,7 @@ func TestInterrupt(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	visit := Ask(ctx, home, Request{})
 	cancel()
-	if code, err := visit.Relay(ctx, Streams{never, io.Discard, io.Discard}); code != 9 {
+	if code, err := visit.Relay(ctx, Streams{In: never, Out: io.Discard, Err: io.Discard}); code != 9 {
 		t.Fatalf("exit %d, %v", code, err)
 	}
 }

@@ -9,7 +9,6 @@ package localhttp
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/subtle"
 	"fmt"
 	"net"
@@ -37,14 +36,10 @@ type Server struct {
 	chosen   bool // the user chose the secret, so other accounts may use it too
 }
 
-// Listen takes a HOST:PORT. If secret is empty the server makes one up, which
-// admits only clients whose account cannot be known.
-func Listen(addr, secret string) (*Server, error) {
-	listener, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, err
-	}
-	return &Server{listener: listener, secret: cmp.Or(secret, rand.Text()), chosen: secret != ""}, nil
+// NewServer returns one that answers on a port. If the user has chosen no secret, a random one
+// stands in for it, which admits only clients whose account cannot be known.
+func NewServer(listener net.Listener, chosen, random string) *Server {
+	return &Server{listener: listener, secret: cmp.Or(chosen, random), chosen: chosen != ""}
 }
 
 // Close gives up the port of a server that is not serving.

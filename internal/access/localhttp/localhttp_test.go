@@ -2,6 +2,8 @@ package localhttp
 
 import (
 	"context"
+	"crypto/rand"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -10,10 +12,11 @@ import (
 var welcome = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 
 func serve(t *testing.T, addr, secret string) *Server {
-	s, err := Listen(addr, secret)
+	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		t.Skipf("cannot listen on %s: %v", addr, err)
 	}
+	s := NewServer(listener, secret, rand.Text())
 	go s.Serve(t.Context(), welcome)
 	return s
 }

@@ -474,6 +474,9 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, in *fuse.LkIn, wa
 	f.mu.Lock()
 	mayBeClosing := l.key.kind == client.FileLock || f.closingLocks > 0
 	f.mu.Unlock()
+	if waiting != nil {
+		f.yieldToWaiters(waiting, l, r)
+	}
 	released, err := f.take(ctx, l, r, handle, l.shared.TryLock)
 	if err == syscall.EAGAIN {
 		if err := f.saveBeforeWaiting(ctx, l, in); err != nil {
@@ -490,7 +493,7 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, in *fuse.LkIn, wa
 		waiting = grace
 		gaveUp = syscall.EAGAIN
 	}
-	wait := func(_ context.Context, r client.Range) error { return l.shared.Lock(waiting, r) }
+	wait := func(_ context.Context, r client.Range) error { return f.waitInSight(waiting, l, r) }
 	for err == syscall.EAGAIN && waiting.Err() == nil {
 		if released != nil {
 			select {

@@ -196,10 +196,13 @@ func (f *fileSystem) readName(ctx context.Context, found *finding) (err error) {
 	fetch := f.unopened.Load() < 8
 	found.fromView = f.At == nil && f.snapshot.usable()
 	found.info, found.path, err = f.readIn(ctx, f.source, found.dir, found.name, fetch)
-	if err == nil && found.fromView && needsConfirming(found.info) {
+	if err == nil && found.fromView && f.needsConfirming(found) {
 		shown := found.info
 		found.info, found.path, err = f.readIn(ctx, f.planned, found.dir, found.name, false)
 		found.fromView = shown != nil // A file that leaves this name before it is opened is not followed either.
+		if isSameDir(shown, found.info) {
+			found.info = shown // What has changed below it is not shown, so the view lasts.
+		}
 		f.expireIfChanged(shown, found.info)
 	}
 	if found.info != nil && found.info.Mode.IsRegular() {

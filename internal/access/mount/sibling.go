@@ -24,6 +24,8 @@ type family struct {
 	turnWasFree time.Time
 	// turnWasOverdue is when a save last gave up its wait for that.
 	turnWasOverdue time.Time
+	// lookedForWaiters is from when the next look for other machines' waiters is counted.
+	lookedForWaiters time.Time
 	// saving is held to save any of them, after that one's own lock.
 	saving mutex
 }

@@ -10,13 +10,27 @@ import (
 
 // A stale view may show old data, but never chooses what is changed or locked. Three rules keep that:
 //
-//   - A view answers a lookup only with a directory. A lookup does not say what it is for, so any other is read afresh.
+//   - A view alone answers a lookup only with a directory, and only to a thread that is known to be reading.
+//     The kernel refuses some changes on such an answer, and asks nothing more.
 //   - A directory that a view has given is opened, entered, changed, removed
 //     or renamed only if it still has that name. Otherwise the kernel walks again, with no view.
 //   - A fresh read that shows something new ends the view, so that no later read is older.
 
-// needsConfirming reports whether a view's answer to a lookup, which is nil for a miss, must be read afresh.
-func needsConfirming(shown *client.Info) bool { return shown == nil || !shown.IsDir() }
+// needsConfirming reports whether a view's answer to a lookup must be read afresh.
+func (f *fileSystem) needsConfirming(shown *finding) bool {
+	if shown.info == nil || !shown.info.IsDir() {
+		return true
+	}
+	if now, leased := f.client.Ancestor(shown.path); leased {
+		return !isSameDir(shown.info, &now)
+	}
+	return !shown.thread.IsOnlyReading()
+}
+
+// isSameDir reports whether two reads, of which either may have found nothing, show one directory with the same attributes.
+func isSameDir(a, b *client.Info) bool {
+	return a != nil && b != nil && a.IsDir() && a.ID == b.ID && a.Version == b.Version
+}
 
 // viewedDirs returns the directories among some nodes that a view has given for their names. A node may be nil.
 func (f *fileSystem) viewedDirs(nodes ...*node) (dirs []*node) {

@@ -132,7 +132,7 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 				d.employers = append(d.employers, l)
 			}
 		}
-		if isKin || by.mapped || l.key.file == n.lockedAs() {
+		if isKin || l.key.file == n.lockedAs() || by.mapped && f.isMappedByKin(l, n, &d.authorship) {
 			d.fences = appendNew(d.fences, l)
 		}
 	}

@@ -5,7 +5,6 @@ package web
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/subtle"
 	_ "embed"
 	"fmt"
@@ -107,11 +106,8 @@ type Server struct {
 	path string
 }
 
-// Listen takes a port on loopback, or any free one for 0.
-func Listen(port uint16) (*Server, error) {
-	l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-	return &Server{l, "/" + rand.Text()}, err
-}
+// NewServer returns one that answers on a port, at a path that only those who know a secret can find.
+func NewServer(listener net.Listener, secret string) *Server { return &Server{listener, "/" + secret} }
 
 // URL returns the page's address.
 func (s *Server) URL() string { return "http://" + s.listener.Addr().String() + s.path }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Alice takes a lock again as soon as she has released it. Bob's mount runs only every 40 ms, as if it were that far away.
 # He must get the lock within 15 s.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py ${PIDS##* } <<'PY'

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Another machine replaces a directory by a file. A writer on a --stale mount must be able to open that.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mkdir $T/alice/x || exit 2; mount_as bob --stale 10s
 py <<'PY'

@@ -1,18 +1,24 @@
 #!/bin/bash
-# The help of "watch" and "web" says that other commands keep working. But while one of them, "cache serve" or a "mount --at" runs, "mount"
-# waits for --timeout, and fails with "a home can be mounted only once", though nothing is mounted. Cause: holdClient in
-# internal/cli/home.go can be no guest, and only the back of "cache go" gives way. CONTROL=1 starts the two in the other order.
-# Open bug: expected to fail.
+# "watch", "web" and "cache serve" run on one home, which is then mounted and unmounted, twice. That must work, and they must
+# go on throughout: at the same addresses, and with each change printed once.
 . "$(dirname "$0")/lib.bash"
-"$FG" dev up $C --nodes 1 >/dev/null 2>&1 && mkdir $T/m || exit 2; MOUNTS=$T/m
-watching() {
-  "$FG" --home $C/users/alice watch / >$T/said 2>&1 & PIDS="$PIDS $!"; disown
-  for _ in $(seq 100); do grep -q watching $T/said && return; sleep .1; done; exit 2
-}
-mounting() {
-  "$FG" --home $C/users/alice --timeout 5s mount $T/m 2>$T/log & local p=$!; PIDS="$PIDS $p"; disown
-  until mountpoint -q $T/m || [ ! -e /proc/$p ]; do sleep .05; done
-}
-if [ "$CONTROL" = 1 ]; then mounting; watching; else watching; mounting; fi
-mountpoint -q $T/m && exit 0
-cat $T/log; exit 1
+"$FG" dev up $C --nodes 1 >/dev/null 2>&1 && mkdir $T/m && as alice mkdir /d && as alice cache create /cache --writers alice >/dev/null 2>&1 || exit 2; MOUNTS=$T/m
+await() { for _ in $(seq 1200); do "$@" && return; sleep .1; done; echo "waited in vain for: $*"; tail $T/*.err; exit 1; }
+start() { "$FG" --home $C/users/alice "$@" >$T/$1.out 2>$T/$1.err & PIDS="$PIDS $!"; }
+start watch /d; disown; await grep -qs watching $T/watch.err
+start web; disown; await test -s $T/web.out
+start cache serve /cache; disown; await test -s $T/cache.out
+(while [ ! -e $T/stop ]; do as bob mkdir /d/$((++i)) || exit; done) & WRITER=$!; PIDS="$PIDS $!"
+answers() { curl -s --noproxy '*' -o /dev/null -w '%{http_code}' "$1"; }
+all_serve() { [ "$(answers "$(cat $T/web.out)") $(answers "$(cat $T/cache.out)/missing")" = "200 404" ]; }
+mounted_or_ended() { mountpoint -q $T/m || ! kill -0 $MOUNT 2>/dev/null; }
+for _ in 1 2; do
+  start mount $T/m; MOUNT=$!; await mounted_or_ended
+  mountpoint -q $T/m || { cat $T/mount.err; exit 1; }
+  await all_serve
+  kill $MOUNT; wait $MOUNT
+  await all_serve
+done
+touch $T/stop; wait $WRITER && as bob mkdir /d/last || exit 2
+await grep -q /d/last $T/watch.out
+diff <(cut -f5 $T/watch.out | cut -d/ -f3 | sort) <(as bob ls /d | tr -d / | sort) || exit 1

@@ -5,7 +5,6 @@ package kernel
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -65,19 +64,6 @@ func (t Thread) IsOurs() bool { return t.IsIn(uint32(os.Getpid())) }
 func (t Thread) IsBlocked() (blocked, known bool) {
 	state, known := t.Status()["State"]
 	return strings.HasPrefix(state, "D"), known
-}
-
-// IsCreatingName reports whether the thread is known to be in mkdir, mknod, symlink, link or bind. Only who may trace it can know.
-func (t Thread) IsCreatingName() bool {
-	calls := []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_BIND}
-	if runtime.GOARCH == "amd64" {
-		const mkdir, link, symlink, mknod = 83, 86, 88, 133
-		calls = append(calls, mkdir, link, symlink, mknod)
-	}
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t)) // If that fails, there is no number.
-	field, _, _ := strings.Cut(string(text), " ")
-	call, err := strconv.Atoi(field)
-	return err == nil && slices.Contains(calls, call)
 }
 
 // HasEnded reports whether the thread no longer exists.

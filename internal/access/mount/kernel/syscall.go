@@ -1,0 +1,53 @@
+//go:build linux
+
+package kernel
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A lookup does not say what it is for. Its thread's system call does, but only to who may trace that thread.
+// So the answer to every lookup must be safe where this is unknown.
+
+// The numbers of calls that not every architecture has.
+var (
+	creatingCalls = map[string][]int{"amd64": {83, 86, 88, 133}}          // mkdir, link, symlink, mknod
+	readingCalls  = map[string][]int{"amd64": {4, 6, 262}, "arm64": {79}} // stat, lstat, fstatat
+)
+
+type systemCall struct {
+	number int
+	args   [3]uint64
+}
+
+// call returns the system call in which the thread is waiting, if that is known. A request
+// can arrive before its thread has gone to sleep, for which this waits up to a limit.
+func (t Thread) call(limit time.Duration) (c systemCall, known bool) {
+	for began := time.Now(); ; time.Sleep(50 * time.Microsecond) {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t)) // If that fails, there are no numbers.
+		if string(text) != "running\n" || time.Since(began) > limit {
+			_, err := fmt.Sscan(string(text), &c.number, &c.args[0], &c.args[1], &c.args[2])
+			return c, err == nil
+		}
+	}
+}
+
+// IsCreatingName reports whether the thread is known to be in mkdir, mknod, symlink, link or bind.
+func (t Thread) IsCreatingName() bool {
+	calls := []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_BIND}
+	c, known := t.call(5 * time.Second)
+	return known && slices.Contains(append(calls, creatingCalls[runtime.GOARCH]...), c.number)
+}
+
+// IsOnlyReading reports whether the thread is known to be in stat, or to be opening something for reading.
+func (t Thread) IsOnlyReading() bool {
+	c, known := t.call(time.Millisecond)
+	opensToRead := c.number == unix.SYS_OPENAT && c.args[2]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) == unix.O_RDONLY
+	return known && (opensToRead || c.number == unix.SYS_STATX || slices.Contains(readingCalls[runtime.GOARCH], c.number))
+}

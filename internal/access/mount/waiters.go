@@ -1,0 +1,94 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// This file keeps a distant waiter from starving. Waiters poll, so a machine that takes a lock again at once would always win.
+// One that has waited for long shows that by a shared lock on the mirror of its range, beyond the bytes that programs can lock.
+// A mount that keeps taking the range looks there now and then, and lets it go first. Only progress rests on that.
+
+const (
+	// longWait is when a waiter shows itself, and how often a mount looks for one.
+	longWait = time.Second
+	// longestYield is how long a mount holds back for a waiter, which any reader can pretend to be.
+	longestYield = 2 * time.Second
+	// afterVainYield is how long it then looks for none.
+	afterVainYield = 10 * time.Second
+)
+
+// mirrorOf returns where waiters for r show themselves. It lies behind turnRange.
+func mirrorOf(r client.Range, exclusive bool) client.Range {
+	const room = math.MaxUint64 - endOfLocks - 1
+	return client.Range{Start: turnRange.End + min(r.Start, room-1), End: turnRange.End + min(r.End, room), Exclusive: exclusive}
+}
+
+// mirrorLock returns a lock for the mirror of l's file, which holds nothing yet.
+func (f *fileSystem) mirrorLock(l *fileLock) *client.Lock {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.client.NewLock(l.node.path(), l.node.info.ID, l.key.kind)
+}
+
+// waitInSight waits until other machines let l have r.
+func (f *fileSystem) waitInSight(waiting context.Context, l *fileLock, r client.Range) error {
+	waiting, stop := context.WithCancel(waiting)
+	defer stop()
+	go func() {
+		if pause(waiting, longWait) != nil {
+			return
+		}
+		mirror := f.mirrorLock(l)
+		if mirror.TryLock(waiting, mirrorOf(r, false)) == nil { // Otherwise it only races.
+			<-waiting.Done()
+			_ = mirror.Unlock(f.life, mirrorOf(r, false)) // It fails only if that is lost, or the device has stopped.
+		}
+	}()
+	return l.shared.Lock(waiting, r)
+}
+
+// yieldToWaiters comes before a call that may wait asks for r.
+func (f *fileSystem) yieldToWaiters(waiting context.Context, l *fileLock, r client.Range) {
+	if !r.Exclusive || !f.isLookDue(l) {
+		return
+	}
+	waiting, stop := context.WithTimeout(waiting, longestYield)
+	defer stop()
+	mirror := f.mirrorLock(l)
+	defer func() {
+		if waiting.Err() == context.DeadlineExceeded {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			l.node.family.lookedForWaiters = time.Now().Add(afterVainYield)
+		}
+	}()
+	for {
+		waiter, _ := mirror.Test(waiting, mirrorOf(r, true)) // If a failure lasts, the lock's call reports it.
+		if waiter == nil || waiter.Start < turnRange.End {
+			return
+		}
+		if holder, err := mirror.Test(waiting, r); holder != nil || err != nil || pause(waiting, turnInterval/4) != nil {
+			return
+		}
+	}
+}
+
+// isLookDue reports whether this mount has been asking for locks on l's file for longWait without a look for waiters.
+// An owner that holds a part already may be what they are waiting for.
+func (f *fileSystem) isLookDue(l *fileLock) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	file := l.node.family
+	if file == nil || len(l.ranges) > 0 || l.node.gone || time.Since(file.lookedForWaiters) < longWait {
+		return false
+	}
+	isFirst := file.lookedForWaiters.IsZero()
+	file.lookedForWaiters = time.Now()
+	return !isFirst
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/cmdproxy"
+)
+
+// A mount must hold its home itself. So a command that stays gives the home up when a mount
+// claims it, and goes on as the mount's guest. See journal/a-watch-keeps-its-home-from-being-mounted.md.
+
+// A move is what a command needs to go on in another process.
+type move struct {
+	isPossible  bool
+	hasHappened bool
+	bookmark    string   // where the command is to go on, or "" until it has begun
+	port        *os.File // on which it serves, or nil
+
+	// These are a host's.
+	isClaimed  atomic.Bool  // it is leaving the home to a mount
+	immovables atomic.Int32 // its guests that would end if it did
+}
+
+// stayWithClient is holdClient for a command that can as well be the guest of
+// another that stays.
+func (a *app) stayWithClient(cmd *cobra.Command, do job) error {
+	_, err := a.stayOnce(cmd.Context(), do)
+	return err
+}
+
+// stayOnce also reports whether the command's host has told it to go on elsewhere.
+func (a *app) stayOnce(ctx context.Context, do job) (movesOn bool, err error) {
+	a.stays = true
+	if a.hosted != nil {
+		return false, a.monitored(ctx, a.hosted, a.afterDeferred(a.confirming(do)))
+	}
+	c, visit, err := a.await(ctx, client.Options{NoLeases: a.brief}, true) // a job that is killed must not leave a lease in the way
+	if err != nil {
+		return false, err
+	}
+	if visit == nil {
+		return false, a.reside(ctx, c, do)
+	}
+	err = a.relay(ctx, visit)
+	a.move.bookmark, movesOn = visit.Bookmark()
+	return movesOn, err
+}
+
+// stayAndMove is stayWithClient for a job that keeps a.move.bookmark, and returns nil when its context ends.
+func (a *app) stayAndMove(cmd *cobra.Command, do job) error {
+	a.move.isPossible = true
+	for {
+		claimed, giveWay := context.WithCancel(context.Background())
+		a.giveWay = giveWay
+		movesOn, err := a.stayOnce(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(claimed, cancel)()
+			return do(ctx, c)
+		})
+		giveWay()
+		movesOn = a.move.isClaimed.Swap(false) || movesOn
+		if err != nil || !movesOn {
+			return err
+		}
+		a.move.hasHappened = true
+		select {
+		case <-cmd.Context().Done():
+			return nil
+		case <-time.After(4 * askEvery): // for the mount to take the home
+		}
+	}
+}
+
+// yieldToMount answers a mount's claim, unless some command would not outlive that.
+func (a *app) yieldToMount(c *client.Client, claim cmdproxy.Request) {
+	allGoOn := a.giveWay != nil && a.move.immovables.Load() == 0 && c.Status().Alarm == nil
+	if allGoOn && claim.Files == cmdproxy.FilesID() {
+		a.move.isClaimed.Store(true)
+		a.giveWay()
+	}
+}
+
+// keepPort takes a port for as long as the command lasts, unless its guest has lent one.
+func (a *app) keepPort(addr string) (release func(), err error) {
+	if a.move.port != nil {
+		return func() {}, nil
+	}
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	a.move.port, err = l.(*net.TCPListener).File()
+	return func() { a.move.port.Close() }, err
+}
+
+// keptSecret returns a random word that is the same after a move, and whether it is new.
+func (a *app) keptSecret() (secret string, isNew bool) {
+	isNew = a.move.bookmark == ""
+	if isNew {
+		a.move.bookmark = rand.Text()
+	}
+	return a.move.bookmark, isNew
+}
