@@ -31,8 +31,10 @@ type saveCounts struct {
 	Edits   uint32 // by mounts that held a lock
 }
 
+var saveCountsSize = binary.Size(saveCounts{})
+
 func saveCountsOf(info *client.Info) (counts saveCounts) {
-	stored := make([]byte, binary.Size(counts))
+	stored := make([]byte, saveCountsSize)
 	copy(stored, info.Xattrs[savesXattr])
 	_, _ = binary.Decode(stored, binary.BigEndian, &counts) // It has the right size.
 	return counts
@@ -150,6 +152,8 @@ func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch d := n.draft; {
+	case kind.appends && n.endLock != nil && n.lastCall == callAwaitsSave:
+		return false
 	case d == nil || n.gone:
 		return true
 	case d.lostItsLock():

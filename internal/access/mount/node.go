@@ -30,8 +30,10 @@ type node struct {
 	// lock is held to use draft's bytes, and to change or move the entry.
 	lock mutex
 	// These are guarded by lock.
-	synchronous bool  // the save under way is for a write with O_SYNC, and may not be deferred
-	inDoubt     error // why nobody can tell whether the draft was saved, so that it must not be again
+	synchronous bool         // the save under way is for a write with O_SYNC, and may not be deferred
+	inDoubt     error        // why nobody can tell whether the draft was saved, so that it must not be again
+	splitsCall  bool         // the save under way may fall between two parts of an append
+	endLock     *client.Lock // is held until that append is saved whole: see parts.go
 
 	// The rest is guarded by fileSystem.mu.
 	place
@@ -82,6 +84,7 @@ type node struct {
 	extended   bool // it has, whether or not a program has seen that
 	watched    bool // see watchEnd
 	lastCall   callState
+	lastCaller uint32 // its thread
 
 	pages       pageState
 	kernelSize  sizeBounds

@@ -4,12 +4,35 @@ package mount
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // The kernel sends some appends in parts, and marks no last one. Another machine's append could follow any save. But the kernel
-// holds the inode's lock for a whole call, so a save that nobody waits for first takes that. See journal/anothers-append-lands-inside-one-writev.md.
+// holds the inode's lock for a whole call, so a save that nobody waits for first takes that. Any other save may split a call. It first locks
+// the file's end, and marks its version. Nobody appends to a marked version until that lock has been seen free.
+// See journal/anothers-append-lands-inside-one-writev.md.
+
+// endRange stands for a file's end. No program can lock it.
+var endRange = client.Range{Start: turnRange.End, End: turnRange.End + 1, Exclusive: true}
+
+// errEndIsLocked says that a draft was not saved because another call's append may go on.
+var errEndIsLocked = errors.New("another append to the file has not ended")
+
+const (
+	// splitMark follows the counts in savesXattr.
+	splitMark = 1
+	// callProbe is how long a save waits to learn that it splits no call.
+	callProbe = 20 * time.Millisecond
+	// callPause is how long the end stays locked for a program's next call.
+	callPause = 2 * time.Millisecond
+)
+
+func mayEndMidCall(info *client.Info) bool { return len(info.Xattrs[savesXattr]) == saveCountsSize+1 }
 
 // A callState says whether the call that made a node's last append may send more.
 type callState int
@@ -32,7 +55,8 @@ func mayContinue(in *fuse.WriteIn, direct bool) bool {
 }
 
 // noteAppend records a request's append to n. The caller holds mu.
-func (n *node) noteAppend(mayContinue bool) {
+func (n *node) noteAppend(thread uint32, mayContinue bool) {
+	n.lastCaller = thread
 	n.lastCall = callEnded
 	if mayContinue {
 		n.lastCall = callMayContinue
@@ -42,6 +66,24 @@ func (n *node) noteAppend(mayContinue bool) {
 // noteBetweenCalls records that the kernel has locked n's inode for the mount's own call. The caller holds mu.
 func (n *node) noteBetweenCalls() {
 	if n.lastCall == callMayContinue {
+		n.lastCall = callAwaitsSave
+	}
+}
+
+// noteCallEnded comes with a request for which the kernel has locked n's inode.
+func (f *fileSystem) noteCallEnded(n *node) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n.lastCall == callMayContinue {
+		n.lastCall = callEnded
+	}
+}
+
+// noteCloser records that a thread closes n, so that any append of its own has ended.
+func (f *fileSystem) noteCloser(n *node, thread uint32) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n.lastCall == callMayContinue && thread != 0 && thread == n.lastCaller {
 		n.lastCall = callAwaitsSave
 	}
 }
@@ -61,12 +103,108 @@ func (f *fileSystem) isMidCall(n *node) bool {
 	return n.lastCall == callMayContinue
 }
 
-// awaitEndOfCall waits until n's draft ends with a whole call, and reports whether it has found that out. The caller holds no lock.
-func (f *fileSystem) awaitEndOfCall(n *node) bool {
+// awaitEndOfCall waits until n's draft ends with a whole call, and reports whether it has found that out within a limit.
+func (f *fileSystem) awaitEndOfCall(n *node, limit time.Duration) bool {
 	if !f.isMidCall(n) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(f.life, retryDelay)
+	ctx, cancel := context.WithTimeout(f.life, limit)
 	defer cancel()
 	return detached(ctx, func() error { return f.conn.SyncSize(n.id) }) == nil
+}
+
+// splitsCall reports whether a save of n's draft may fall between two parts. The caller holds n's lock.
+func (f *fileSystem) splitsCall(n *node) bool {
+	f.mu.Lock()
+	mayGoOn := n.draft != nil && n.lastCall == callMayContinue && n.writers > 0 && n.info.ID != 0 && !n.gone && !f.stopping
+	f.mu.Unlock()
+	if !mayGoOn || n.synchronous {
+		return mayGoOn
+	}
+	f.awaitEndOfCall(n, callProbe)
+	return f.isMidCall(n)
+}
+
+// newEndLock returns a lock for the end of n's file, or nil while another device's abuse of that is being ignored.
+func (f *fileSystem) newEndLock(n *node) *client.Lock {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(n.family.turnWasOverdue) < f.longestTurn {
+		return nil
+	}
+	return f.client.NewLock(n.path(), n.info.ID, client.RangeLock)
+}
+
+// checkEndIsFree fails if another save has locked the end of n's file. A wider lock, which a program can take without a mount, holds up nobody.
+func (f *fileSystem) checkEndIsFree(ctx context.Context, n *node) error {
+	lock := f.newEndLock(n)
+	if lock == nil {
+		return nil
+	}
+	if holder, _ := lock.Test(ctx, endRange); holder != nil && holder.Range == endRange { // If a failure lasts, the save reports it.
+		return errEndIsLocked
+	}
+	return nil
+}
+
+// lockEnd comes before a save that splits a call. If the lock is refused but for another such save, this one goes on without. The caller holds n's lock.
+func (f *fileSystem) lockEnd(ctx context.Context, n *node) error {
+	lock := f.newEndLock(n)
+	if lock == nil {
+		return nil
+	}
+	switch err := lock.TryLock(ctx, endRange); {
+	case err == nil:
+		n.endLock = lock
+		go f.unlockEndAfterCall(n, lock)
+	case errors.Is(err, client.ErrLocked):
+		if holder, err := lock.Test(ctx, endRange); err == nil && (holder == nil || holder.Range == endRange) {
+			return errEndIsLocked
+		}
+	case isElsewhere(err):
+		if at := f.pathOf(n); f.relocate(ctx, n, at) == nil && f.pathOf(n) != at {
+			return errBehind
+		}
+	}
+	return nil
+}
+
+// unlockEnd gives up that lock, if n has it. The caller holds n's lock.
+func (f *fileSystem) unlockEnd(n *node) {
+	if n.endLock != nil {
+		_ = n.endLock.Unlock(f.life, endRange) // It fails only if the lock is lost, or the device has stopped.
+		n.endLock = nil
+	}
+}
+
+// unlockEndAfterCall saves the rest of a call that was split, and gives up its lock. Calls that follow at once share that for a while.
+func (f *fileSystem) unlockEndAfterCall(n *node, lock *client.Lock) {
+	isHeld := func() (held bool) {
+		_ = n.with(f.life, func() error { // It fails only if the mount has ended.
+			held = n.endLock == lock
+			return nil
+		})
+		return held
+	}
+	for began, isBusy := time.Now(), true; isBusy; {
+		if !isHeld() || pause(f.life, callPause) != nil {
+			return
+		}
+		f.mu.Lock()
+		isBusy = n.draft != nil && time.Since(began) < turnInterval
+		f.mu.Unlock()
+	}
+	if f.isMidCall(n) && f.conn.SyncSize(n.id) != nil {
+		f.noteCallEnded(n) // The mount's folder is covered, so there is no telling.
+	}
+	defer f.showSaved(f.life, n)
+	_ = n.with(f.life, func() (err error) { // A failure is logged. If it lasts, close reports it.
+		if n.endLock == lock && n.draft != nil && n.draft.hasAppends() && !f.isRefused(n) {
+			err = f.save(f.life, n)
+		}
+		if n.endLock == lock {
+			f.unlockEnd(n)
+		}
+		return err
+	})
 }

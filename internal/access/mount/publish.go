@@ -18,6 +18,7 @@ import (
 
 // publish comes before n gets another name, which may replace an entry. The caller holds no lock.
 func (f *fileSystem) publish(ctx context.Context, n *node, replaces bool) error {
+	f.noteCallEnded(n)
 	for _, file := range f.publishedWith(n) {
 		if err := f.publishFile(ctx, file, replaces); err != nil {
 			return err

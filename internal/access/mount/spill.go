@@ -3,11 +3,16 @@
 package mount
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,16 +25,36 @@ var (
 	spillBuffers = sync.Pool{New: func() any { return new([spillBlock]byte) }}
 
 	errSpillChanged = errors.New("the home's disk has lost or changed what was written")
+
+	// spillKey is never stored, so what the disk keeps of drafts cannot be read once this process has ended.
+	spillKey = sync.OnceValue(func() cipher.Block {
+		key := make([]byte, 32)
+		rand.Read(key)
+		block, _ := aes.NewCipher(key) // The key has a valid size.
+		return block
+	})
+	lastSpillNonce atomic.Uint64
 )
 
 // A spilled is a block that has been written, from its start to its last written byte.
 type spilled struct {
 	slot   int64 // its offset in the scratch file
 	length int32
-	crc    uint32
+	crc    uint32 // of its plain text
+	nonce  uint64
 }
 
-// A spillFile holds the bytes of a draft that is not in memory. It is not synced. If the kernel fails to write
+// crypt encrypts or decrypts bytes that lie at an offset in the block. A byte that is overwritten in place keeps its key stream.
+func (b spilled) crypt(to, from []byte, offset int) {
+	var counter, skipped [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[:], b.nonce)
+	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
+	stream := cipher.NewCTR(spillKey(), counter[:])
+	stream.XORKeyStream(skipped[:], skipped[:offset%aes.BlockSize])
+	stream.XORKeyStream(to, from)
+}
+
+// A spillFile holds the bytes of a draft that is not in memory, encrypted. It is not synced. If the kernel fails to write
 // some pages it may drop them, and a disk can change bytes. So each block has a checksum in memory.
 type spillFile struct {
 	scratch *scratch
@@ -82,6 +107,7 @@ func (s *spillFile) writeInBlock(p []byte, start int64, within int) (int, error)
 		if block.slot, err = s.scratch.takeSlot(); err != nil {
 			return 0, err
 		}
+		block.nonce = lastSpillNonce.Add(1)
 		s.blocks[start] = block
 		s.end = max(s.end, start+spillBlock)
 	}
@@ -98,8 +124,11 @@ func (s *spillFile) writeInBlock(p []byte, start int64, within int) (int, error)
 			p = buffer[from : within+copy(buffer[within:], p)]
 		}
 	}
+	encrypted := spillBuffers.Get().(*[spillBlock]byte)
+	defer spillBuffers.Put(encrypted)
+	block.crypt(encrypted[:], p, from)
 	// The file's own WriteAt does not count the bytes of a write that fails halfway.
-	n, err := unix.Pwrite(int(s.scratch.file.Fd()), p, block.slot+int64(from))
+	n, err := unix.Pwrite(int(s.scratch.file.Fd()), encrypted[:len(p)], block.slot+int64(from))
 	if err == unix.EINTR {
 		return 0, nil
 	}
@@ -123,6 +152,7 @@ func (s *spillFile) readBlock(buffer *[spillBlock]byte, block spilled) error {
 	written := buffer[:block.length]
 	clear(buffer[block.length:])
 	_, err := s.scratch.file.ReadAt(written, block.slot)
+	block.crypt(written, written, 0)
 	if err == io.EOF || err == nil && crc32.Checksum(written, castagnoli) != block.crc {
 		return errSpillChanged
 	}

@@ -44,7 +44,11 @@ func TestADraftThatTheDiskHasSilentlyChangedIsNeverRead(t *testing.T) {
 	if err := d.write(data, 0); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := d.scratch.file.WriteAt([]byte{1}, 0); err != nil { // as the disk would, behind the draft's back
+	stored := make([]byte, 1)
+	if _, err := d.scratch.file.ReadAt(stored, 0); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := d.scratch.file.WriteAt([]byte{stored[0] ^ 1}, 0); err != nil { // as the disk would, behind the draft's back
 		t.Fatal(err)
 	}
 	if _, err := d.ReadAt(t.Context(), data, 0); err == nil && data[0] != 0 {
@@ -58,6 +62,23 @@ func TestADraftThatTheDiskHasSilentlyChangedIsNeverRead(t *testing.T) {
 	_ = d.write([]byte{2}, 1) // Whether or not it fails, it must not make the block good.
 	if _, err := d.ReadAt(t.Context(), data[:1], 0); err == nil {
 		t.Error("a write beside the changed byte has hidden the change")
+	}
+}
+
+func TestADraftOnTheHomesDiskIsEncrypted(t *testing.T) {
+	d := &draft{scratch: newScratch(t.TempDir())}
+	defer d.discard()
+	secret := []byte("the release key;")
+	data := bytes.Repeat(secret, 2*draftMemory/len(secret))
+	if err := d.write(data, 0); err != nil {
+		t.Fatal(err)
+	}
+	stored := make([]byte, len(data))
+	if _, err := d.scratch.file.ReadAt(stored, 0); err != nil {
+		t.Fatal(err)
+	}
+	if bytes.Contains(stored, secret) || bytes.Count(stored, stored[:len(secret)]) > 1 {
+		t.Error("the disk shows what was written")
 	}
 }
 

@@ -36,6 +36,43 @@ type contest struct {
 	lost  int
 	turn  *client.Lock // nil unless it has been taken
 	taken time.Time
+	// heldUp is how long another's lock on the file's end has kept it waiting, until lastHeldUp.
+	heldUp     time.Duration
+	lastHeldUp time.Time
+}
+
+// prepare comes before each attempt. A save that has locked the file's end never waits for the turn, whose holder may be waiting for that.
+func (c *contest) prepare(ctx context.Context) error {
+	if c.lost >= racesBeforeTurn {
+		c.fs.unlockEnd(c.node)
+	}
+	if c.node.endLock != nil {
+		return nil
+	}
+	if err := c.await(ctx); err != nil || !c.node.splitsCall {
+		return err
+	}
+	return c.fs.lockEnd(ctx, c.node)
+}
+
+// awaitEnd comes after an attempt has found the file's end locked, which any writer can keep for ever. An outage does not count as such a wait.
+func (c *contest) awaitEnd(ctx context.Context) error {
+	if !c.lastHeldUp.IsZero() {
+		c.heldUp += min(time.Since(c.lastHeldUp), briefWait)
+	}
+	c.lastHeldUp = time.Now()
+	if c.heldUp >= c.fs.longestTurn {
+		c.noteOverdue()
+	}
+	return pause(ctx, turnInterval/10)
+}
+
+// noteOverdue has the mount ignore the file's turn and its end's lock for a while.
+func (c *contest) noteOverdue(details ...any) {
+	c.fs.Logger.With("path", c.fs.pathOf(c.node)).Warn("another device has held up appends for too long", details...)
+	c.fs.mu.Lock()
+	defer c.fs.mu.Unlock()
+	c.node.family.turnWasOverdue = time.Now()
 }
 
 // await returns when it is time for the next attempt.
@@ -95,10 +132,7 @@ func (c *contest) awaitFreeTurn(ctx context.Context, lock *client.Lock) error {
 			return nil
 		}
 		if time.Since(began) >= c.fs.longestTurn {
-			c.fs.Logger.Warn("another device has held up appends for too long", "path", c.fs.pathOf(c.node), "device", holder.Device)
-			c.fs.mu.Lock()
-			c.node.family.turnWasOverdue = time.Now()
-			c.fs.mu.Unlock()
+			c.noteOverdue("device", holder.Device)
 			return nil
 		}
 		if err := pause(ctx, turnInterval/4); err != nil {

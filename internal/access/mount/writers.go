@@ -188,6 +188,9 @@ func toSize(size uint64) changeKind {
 // admit takes n's lock for a request's change, once any draft that the change must not
 // share has been saved or dropped.
 func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error {
+	if kind.positioned && !authorOf(ctx).mapped {
+		f.noteCallEnded(n)
+	}
 	if kind != ofAttributes {
 		if err := f.saveSiblings(ctx, n); err != nil {
 			return err
