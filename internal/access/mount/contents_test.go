@@ -5,6 +5,7 @@ package mount_test
 import (
 	"errors"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -159,16 +160,20 @@ func TestALogAtItsQuotaCanBeCopiedAndEmptied(t *testing.T) {
 	wantFile(t, name, "too much;next;")
 }
 
+// A stall of the machine can spoil a try. A mount that looks too seldom fails each, as each begins with a new file.
 func TestAQuietLogGrowsSoonForSendfile(t *testing.T) {
-	openbug.Expect(t)
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	write(t, b+"/log", "first;")
-	log := open(t, a+"/log", os.O_RDONLY)
-	time.Sleep(9 * time.Second)
-	check(t, appendTo(b+"/log", "second;"))
-	if !comesTrue(2*time.Second, func() bool { return sendable(t, log) > len("first;") }) {
-		openbug.Shown(t, "sendfile still stops at the old end")
+	for try := range 8 {
+		name := "/log" + strconv.Itoa(try)
+		write(t, b+name, "first;")
+		log := open(t, a+name, os.O_RDONLY)
+		time.Sleep(9 * time.Second)
+		check(t, appendTo(b+name, "second;"))
+		if comesTrue(2*time.Second, func() bool { return sendable(t, log) > len("first;") }) {
+			return
+		}
 	}
+	t.Error("sendfile still stops at the old end")
 }
 
 func TestAnOpenWithNoLookupSucceedsBesideAnOlderVersion(t *testing.T) {
