@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -79,10 +78,9 @@ type modelFile struct {
 
 type modelDescriptor struct {
 	*os.File
-	file     *modelFile
-	appends  bool
-	hasEdits bool     // it may have unsaved changes other than appends
-	pending  []string // its appends since it last heard of an outcome
+	file    *modelFile
+	appends bool
+	pending []string // its appends since it last heard of an outcome
 }
 
 func (m *contentsModel) run(steps int) {
@@ -213,10 +211,8 @@ func (m *contentsModel) use(d *modelDescriptor) {
 	case draw < 6:
 		m.did(d.file, m.closeAsChild(d.File), "a child's close", d)
 	case draw < 7:
-		d.hasEdits = true
 		m.did(d.file, d.Truncate(m.lengthen(d.file)), "ftruncate", d, d.file.largest)
 	case draw < 8:
-		d.hasEdits = true
 		m.did(d.file, unix.Fallocate(int(d.Fd()), 0, 0, m.lengthen(d.file)), "fallocate", d, d.file.largest)
 	case d.appends:
 		token := m.token()
@@ -224,8 +220,7 @@ func (m *contentsModel) use(d *modelDescriptor) {
 			d.pending = append(d.pending, token)
 			d.file.appends[token] = false
 		}
-	case d.file == &m.table && draw < 11 && (m.hasRefusals || strings.HasPrefix(d.Name(), m.roots[0])): // Two machines' can conflict.
-		d.hasEdits = true
+	case d.file == &m.table && draw < 11:
 		m.writeSlot(d, m.random.IntN(freeSlots), m.token(), false)
 	case d.file == &m.table:
 		m.writeUnderLock(d)
@@ -252,7 +247,6 @@ func (m *contentsModel) hear(d *modelDescriptor, saved bool) {
 		}
 	}
 	d.pending = nil
-	d.hasEdits = d.hasEdits && !saved
 }
 
 func writeMapped(f *os.File, text string, offset int) error {
@@ -326,14 +320,11 @@ func (m *contentsModel) replaceReport() {
 	}
 }
 
-// read opens a file anew. The table has all that is confirmed, unless that machine is in the midst of editing it.
+// read opens a file anew. The table has all that is confirmed.
 func (m *contentsModel) read(file *modelFile) {
 	at := m.anywhere(file.name)
 	text, err := os.ReadFile(at)
-	mayHide := func(d *modelDescriptor) bool {
-		return d.file == file && d.hasEdits && path.Dir(d.Name()) == path.Dir(at)
-	}
-	if m.did(file, err, "read", at) && file == &m.table && !slices.ContainsFunc(m.descriptors, mayHide) {
+	if m.did(file, err, "read", at) && file == &m.table {
 		m.checkTable(string(text))
 	}
 }

@@ -75,6 +75,8 @@ type cut struct {
 	writesFollow uint64
 }
 
+func (c cut) onlyLengthens() bool { return c.size >= c.of.Size && c.of.Size > 0 }
+
 // A yieldedCut is one that a later save has made void, before anything was written after it.
 type yieldedCut struct {
 	cut
@@ -352,8 +354,7 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 	uncut := *d
 	uncut.truncated = false
 	uncut.atLeast = d.size
-	onlyLengthens := d.cut.size >= d.cut.of.Size && d.cut.of.Size > 0
-	if onlyLengthens && !d.overwritesAppends(&info) && (!d.cut.fencedSince || f.extends(ctx, newer, d.cut.of)) {
+	if d.cut.onlyLengthens() && !d.overwritesAppends(&info) && (!d.cut.fencedSince || f.extends(ctx, newer, d.cut.of)) {
 		return uncut.layOver(ctx, newer, 0)
 	}
 	if !d.cut.fencedSince {

@@ -65,6 +65,7 @@ type node struct {
 	appended         bool         // the draft holds appended bytes, and nothing else
 	appendsStuck     bool         // their save has failed, so lookups get a node without them
 	passedBy         *client.Info // a version other than the draft's base, which a read has found since
+	eclipse          eclipse      // see look.go
 	ticket           *ticket      // its last deferred change
 	lastSave         *ticket      // and the last that had its contents
 	timer            *time.Timer  // will save them

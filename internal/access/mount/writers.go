@@ -171,6 +171,7 @@ type changeKind struct {
 	appends    bool
 	positioned bool
 	offset     int64 // at which it writes, or 0
+	end        int64 // of that write, or 0
 	resizes    bool
 	size       int64 // that it sets, if it resizes
 }
