@@ -270,3 +270,6 @@ func (d *recentWrites) write(s *save) (err error) {
 	codec.Borrow(nil, s, func(plain []byte) { err = d.saves.Add(d.box.Seal(nil, nil, plain, nil)) })
 	return err
 }
+
+// HomeCipher encrypts what a program keeps in the home, under the device's key, so that a passphrase covers it. It chooses its own nonces.
+func (c *Client) HomeCipher() cipher.AEAD { return c.recent.box }

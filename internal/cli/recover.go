@@ -179,7 +179,7 @@ func (a *app) reportRecovery(c *client.Client, r *client.Recovery, advise bool) 
 	}
 	list, err := c.CutOff()
 	if r != nil && (len(list) > 0 || r.Forgotten || err != nil) {
-		err = errors.Join(err, mount.KeepDeferredReplacements(a.home, slog.New(warnings{a})))
+		err = errors.Join(err, mount.KeepDeferredReplacements(c, a.home, slog.New(warnings{a})))
 	}
 	if len(list) > 0 && advise {
 		a.say("Cut off, until 'forkguard recover --save-again' or '--forget': %s.", count(len(list), "change"))

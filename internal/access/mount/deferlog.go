@@ -4,6 +4,7 @@ package mount
 
 import (
 	"bytes"
+	"crypto/cipher"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -19,7 +20,8 @@ import (
 )
 
 // The log in the home has each deferred change before its call returns, so that the change outlives the mount.
-// After its header come frames: a length, a checksum, and a logEntry. It is emptied whenever the queue is.
+// After its header come frames: a length, a checksum, and a logEntry, which is encrypted with the device's key
+// unless an earlier release wrote it. The log is emptied whenever the queue is.
 
 const (
 	frameHeader = 8
@@ -85,16 +87,15 @@ type deferLog struct {
 // A framer makes frames that are each a whole gob stream. Describing the types
 // takes longer than encoding an entry, so it does that only once.
 type framer struct {
+	box     cipher.AEAD
 	encoder *gob.Encoder
 	buffer  bytes.Buffer
-	start   int // of an entry, after the header and the types
+	start   int // of an entry, after the types
 }
 
-// frame returns bytes that are good until its next call.
 func (f *framer) frame(e *logEntry) ([]byte, error) {
 	if f.encoder == nil {
 		f.encoder = gob.NewEncoder(&f.buffer)
-		f.buffer.Write(make([]byte, frameHeader))
 		_ = f.encoder.Encode(new(logEntry)) // If this fails, so does the entry below.
 		withTypes := f.buffer.Len()
 		_ = f.encoder.Encode(new(logEntry))
@@ -104,7 +105,7 @@ func (f *framer) frame(e *logEntry) ([]byte, error) {
 	if err := f.encoder.Encode(e); err != nil {
 		return nil, err
 	}
-	frame := f.buffer.Bytes()
+	frame := f.box.Seal(make([]byte, frameHeader), nil, f.buffer.Bytes(), []byte(deferLogName))
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
 	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeader:], castagnoli))
 	return frame, nil
@@ -120,7 +121,7 @@ type backlog struct {
 }
 
 // openLog opens the log of a home, or makes an empty one.
-func openLog(home string) (*deferLog, backlog, error) {
+func openLog(home string, box cipher.AEAD) (*deferLog, backlog, error) {
 	name := filepath.Join(home, deferLogName)
 	if info, err := os.Stat(name); err != nil || info.Size() == 0 {
 		if err := durable.WriteFile(name, []byte(deferLogHeader)); err != nil {
@@ -140,12 +141,12 @@ func openLog(home string) (*deferLog, backlog, error) {
 		return nil, backlog{}, errors.Join(err, file.Close())
 	}
 	identity := identityOf(name)
-	left := readFrames(frames, identity)
-	return &deferLog{file: file, identity: identity, size: int64(len(all) - len(left.damaged))}, left, nil
+	left := readFrames(frames, identity, box)
+	return &deferLog{file: file, identity: identity, size: int64(len(all) - len(left.damaged)), framer: framer{box: box}}, left, nil
 }
 
 // readFrames takes a frame that is cut short for damage too, as its length may be what is wrong.
-func readFrames(frames []byte, identity uint64) (left backlog) {
+func readFrames(frames []byte, identity uint64, box cipher.AEAD) (left backlog) {
 	for len(frames) >= frameHeader {
 		end := frameHeader + int64(binary.BigEndian.Uint32(frames))
 		if end > int64(len(frames)) {
@@ -154,6 +155,9 @@ func readFrames(frames []byte, identity uint64) (left backlog) {
 		var e logEntry
 		payload := frames[frameHeader:end]
 		intact := crc32.Checksum(payload, castagnoli) == binary.BigEndian.Uint32(frames[4:])
+		if plain, err := box.Open(nil, nil, payload, []byte(deferLogName)); err == nil {
+			payload = plain
+		}
 		if !intact || gob.NewDecoder(bytes.NewReader(payload)).Decode(&e) != nil || !e.isComplete() {
 			break
 		}

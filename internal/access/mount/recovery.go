@@ -4,16 +4,18 @@ package mount
 
 import (
 	"log/slog"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // KeepDeferredReplacements is for a device that has left its history, and may have lost saves with it. Its deferred
 // changes came after those. So it takes out of the log each that removes, moves or replaces something, with what
 // depends on it, and keeps them in the home. No mount may be running.
-func KeepDeferredReplacements(home string, logger *slog.Logger) error {
+func KeepDeferredReplacements(c *client.Client, home string, logger *slog.Logger) error {
 	if !HasDeferred(home) {
 		return nil
 	}
-	log, left, err := openLog(home)
+	log, left, err := openLog(home, c.HomeCipher())
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func SaveDeferred(ctx context.Context, c *client.Client, home string, logger *sl
 }
 
 func replay(ctx context.Context, q *queue) error {
-	log, left, err := openLog(q.home)
+	log, left, err := openLog(q.home, q.client.HomeCipher())
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (q *queue) keepDamaged(part []byte) error {
 	if len(part) == 0 {
 		return nil
 	}
-	const report = "the log of deferred changes was damaged or cut short, and any later changes are lost. What is left of them is in the file \"log\""
+	const report = "the log of deferred changes was damaged or cut short, and any later changes are lost. What is left of them is in the file \"log\", encrypted with the device's key"
 	dir, err := keepUnsaved(q.home, report, nil)
 	if err != nil {
 		return err
@@ -183,7 +183,7 @@ func (q *queue) startLog(ctx context.Context) (stop func(), err error) {
 	if HasDeferred(q.home) {
 		return nil, errors.New("an earlier mount has left changes to save first")
 	}
-	if q.disk, _, err = openLog(q.home); err != nil {
+	if q.disk, _, err = openLog(q.home, q.client.HomeCipher()); err != nil {
 		return nil, err
 	}
 	liveLogs.Store(q.client, nil)

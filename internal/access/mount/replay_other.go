@@ -25,4 +25,4 @@ func CheckEarlierLocks(string) error { return nil }
 func EarlierLocks(string) []string { return nil }
 
 // KeepDeferredReplacements does nothing where there are no mounts.
-func KeepDeferredReplacements(string, *slog.Logger) error { return nil }
+func KeepDeferredReplacements(*client.Client, string, *slog.Logger) error { return nil }

@@ -32,7 +32,7 @@ func newLogBench(t *testing.T, names ...string) logBench {
 	b.fs.TempDir = b.home
 	b.fs.Writeback = true
 	b.fs.queue = newQueue(alice, b.fs.Options, nil)
-	b.fs.queue.disk, _, err = openLog(b.home)
+	b.fs.queue.disk, _, err = openLog(b.home, alice.HomeCipher())
 	b.check(err)
 	t.Cleanup(func() { b.fs.queue.disk.file.Close() })
 	for alice.Owned("/d/f") == nil {
@@ -131,7 +131,7 @@ func TestALogOfAnotherVersionIsLeftAlone(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(home, deferLogName), []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	_, _, err := openLog(home)
+	_, _, err := openLog(home, nil)
 	if left, _ := os.ReadFile(filepath.Join(home, deferLogName)); err == nil || string(left) != text {
 		t.Errorf("opening it gave %v, and left %q", err, left)
 	}
@@ -147,7 +147,7 @@ func TestALogOfVersionOneIsRead(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(home, deferLogName), fixture.Must(os.ReadFile("testdata/deferred-1")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	log, left, err := openLog(home)
+	log, left, err := openLog(home, newLockBench(t).fs.client.HomeCipher())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,55 @@
+//go:build linux
+
+package mount
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
+)
+
+// filesWith returns the files below a folder that have some text.
+func (b lockBench) filesWith(dir, text string) (names []string) {
+	b.check(filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(name)
+		if bytes.Contains(data, []byte(text)) {
+			names = append(names, name)
+		}
+		return err
+	}))
+	return names
+}
+
+func TestTheLogOfDeferredChangesIsEncrypted(t *testing.T) {
+	const name = "the-name-of-a-secret"
+	b := newLogBench(t, name)
+	if found := b.filesWith(b.home, name); len(found) > 0 {
+		t.Errorf("%v show the name", found)
+	}
+	b.replay()
+	b.wantNames(map[string]bool{name: true})
+}
+
+func TestACopyOfUnsavedWritesIsEncrypted(t *testing.T) {
+	openbug.Expect(t)
+	const text = "the text of a secret"
+	b := newLockBench(t)
+	b.fs.TempDir = t.TempDir()
+	_, status := b.fs.Write(nil, b.openToWrite(b.file), []byte(text))
+	b.wantOK(status)
+	b.fs.keepCopy(b.file, client.ErrLockLost)
+	if len(Unsaved(b.fs.TempDir)) == 0 {
+		t.Fatal("no copy was kept")
+	}
+	if found := b.filesWith(b.fs.TempDir, text); len(found) > 0 {
+		openbug.Shown(t, "%v show the text", found)
+	}
+}
