@@ -31,8 +31,10 @@ type saveCounts struct {
 	Edits   uint32 // by mounts that held a lock
 }
 
+var saveCountsSize = binary.Size(saveCounts{})
+
 func saveCountsOf(info *client.Info) (counts saveCounts) {
-	stored := make([]byte, binary.Size(counts))
+	stored := make([]byte, saveCountsSize)
 	copy(stored, info.Xattrs[savesXattr])
 	_, _ = binary.Decode(stored, binary.BigEndian, &counts) // It has the right size.
 	return counts
@@ -72,6 +74,8 @@ type cut struct {
 	// writesFollow is a size of the history that is known to be older than all writes after it.
 	writesFollow uint64
 }
+
+func (c cut) onlyLengthens() bool { return c.size >= c.of.Size && c.of.Size > 0 }
 
 // A yieldedCut is one that a later save has made void, before anything was written after it.
 type yieldedCut struct {
@@ -150,6 +154,8 @@ func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch d := n.draft; {
+	case kind.appends && n.endLock != nil && n.lastCall == callAwaitsSave:
+		return false
 	case d == nil || n.gone:
 		return true
 	case d.lostItsLock():
@@ -348,8 +354,7 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 	uncut := *d
 	uncut.truncated = false
 	uncut.atLeast = d.size
-	onlyLengthens := d.cut.size >= d.cut.of.Size && d.cut.of.Size > 0
-	if onlyLengthens && !d.overwritesAppends(&info) && (!d.cut.fencedSince || f.extends(ctx, newer, d.cut.of)) {
+	if d.cut.onlyLengthens() && !d.overwritesAppends(&info) && (!d.cut.fencedSince || f.extends(ctx, newer, d.cut.of)) {
 		return uncut.layOver(ctx, newer, 0)
 	}
 	if !d.cut.fencedSince {
