@@ -30,7 +30,7 @@ func (outcomeUnknown) Error() string {
 func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, latest *format.Structure) {
 	if pl.isJob() {
 		pl.job.leaveSlot(flights, a)
-	} else if !pl.warnedOfCopy {
+	} else if !pl.warnedOfCopy && !isEnrolment(latest) {
 		pl.warnedOfCopy = true
 		pl.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
 	}
@@ -59,6 +59,11 @@ func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, late
 			pl.redo(f)
 		}
 	}
+}
+
+// isEnrolment reports whether a structure is that of SubmitAsBearer, which no journal holds.
+func isEnrolment(s *format.Structure) bool {
+	return s.Op == format.OpAmend && s.Counter == 1 && s.View.Size == 1
 }
 
 // redo sees to a pipelined update that has lost its place.

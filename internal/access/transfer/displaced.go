@@ -83,6 +83,8 @@ func (p *putter) makeDir(e edit, old *client.Info) {
 		e.displaces = &displaced{name: e.name, aside: temporaryBeside(e.name), back: newChange(Replace, e.report.Path, old.Mode, old.Size)}
 		e.changes[0] = client.RenameNoReplace(e.name, e.displaces.aside)
 		e.basis = &basis{seen: old, demand: sameSave}
+	} else if old != nil && p.Update {
+		e.basis = &basis{seen: old, demand: notNewer, kind: fs.ModeDir}
 	}
 	p.queue <- e
 }

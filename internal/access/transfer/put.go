@@ -109,7 +109,7 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, options 
 
 // openTop returns the directory that is put, which it makes if need be. In a dry run it may return nil.
 func (p *putter) openTop(info fs.FileInfo) (_ *client.Info, err error) {
-	p.tree, err = p.client.Subtree(p.ctx, p.top)
+	p.tree, err = p.subtree()
 	if errors.Is(err, client.ErrNotExist) {
 		if p.DryRun {
 			return nil, nil
@@ -118,7 +118,7 @@ func (p *putter) openTop(info fs.FileInfo) (_ *client.Info, err error) {
 			return nil, err
 		}
 		p.Report(*p.change(Create, p.top, info))
-		p.tree, err = p.client.Subtree(p.ctx, p.top)
+		p.tree, err = p.subtree()
 	}
 	if err != nil {
 		return nil, err
@@ -127,6 +127,18 @@ func (p *putter) openTop(info fs.FileInfo) (_ *client.Info, err error) {
 		return nil, &fs.PathError{Op: "put", Path: p.top, Err: client.ErrNotDir}
 	}
 	return new(p.tree.Top()), nil
+}
+
+// subtree stays as it is now if the transfer deletes, so that nothing is taken for an extra that is saved later.
+func (p *putter) subtree() (*client.Subtree, error) {
+	if !p.Delete {
+		return p.client.Subtree(p.ctx, p.top)
+	}
+	view, err := p.client.View(p.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return view.Subtree(p.ctx, p.top)
 }
 
 // saveAll returns once all that produce has queued is saved or refused.
@@ -296,8 +308,8 @@ func isInAny(set map[string]bool, name string) bool {
 // enqueue adds a change that creates an entry, in place of old if there is one.
 func (p *putter) enqueue(name string, info fs.FileInfo, old *client.Info, change client.Change) {
 	e := p.creation(name, info, old, change)
-	if p.Update && info.Mode().IsRegular() {
-		e.basis = &basis{seen: old, demand: notNewer, modTime: info.ModTime()}
+	if p.Update {
+		e.basis = &basis{seen: old, demand: notNewer, kind: info.Mode().Type(), modTime: info.ModTime()}
 	}
 	p.queue <- e
 }

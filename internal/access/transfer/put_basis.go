@@ -14,7 +14,8 @@ var errChangedMeanwhile = errors.New("it was changed during the transfer, and is
 type basis struct {
 	seen    *client.Info // nil if there was none
 	demand  demand
-	modTime time.Time // of the local file, for notNewer
+	kind    fs.FileMode // these two are the local entry's, for notNewer
+	modTime time.Time
 	retries int
 }
 
@@ -58,13 +59,13 @@ func (p *putter) reconsider(e edit) error {
 	}
 	b := e.basis
 	switch {
-	case b.demand == notNewer && isFile(now) && now.ModTime.After(b.modTime):
+	case b.demand == notNewer && b.kind.IsRegular() && isFile(now) && now.ModTime.After(b.modTime):
 		return nil
-	case b.demand == notNewer:
-		e.changes = inPlaceOf(now, e.name, 0, e.changes[len(e.changes)-1])
+	case b.demand == notNewer && (b.kind.IsRegular() || !isFile(now)): // times are compared only between files
+		e.changes = inPlaceOf(now, e.name, b.kind, e.changes[len(e.changes)-1])
 	case b.demand == sameSave && now == nil && !e.creates: // which is all that a removal wants
 		return nil
-	case now == nil || !b.holdsFor(now):
+	case now == nil || b.seen == nil || !b.holdsFor(now):
 		p.refused[e.name] = e.creates
 		return &fs.PathError{Op: "put", Path: e.name, Err: errChangedMeanwhile}
 	}

@@ -151,3 +151,37 @@ func TestAPutSetsADirectorysAttributesOnNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestAPutDeletesNothingThatIsSavedInAnExtraDirectoryMeanwhile(t *testing.T) {
+	lab, tree, src := newSavedTree(t, "f", "old")
+	bob := savedTree{t, lab.Client("bob"), tree.name}
+	drafts := t.TempDir()
+	writeFiles(t, drafts, "drafts/edited", "old", "drafts/idle", "old")
+	must(t, bob.put(drafts, Sync{}).err)
+	writeFiles(t, drafts, "drafts/edited", "bob", "drafts/new", "bob")
+	var bobs error
+	err := tree.putBeside(src, Sync{Delete: true}, func() { bobs = bob.put(drafts, Sync{}).err })
+	if must(t, bobs); err == nil {
+		t.Error("a put that could not delete a directory succeeds")
+	}
+	tree.expectFiles("drafts/edited=bob drafts/new=bob f=old")
+}
+
+func TestAnUpdateGivesNoOtherKindOfEntryTheNameOfAFileSavedMeanwhile(t *testing.T) {
+	lab, tree, _ := newSavedTree(t, "dir", "old")
+	src := t.TempDir()
+	writeFiles(t, src, "a", "mine", "dir/f", "mine")
+	must(t, os.Symlink("a", filepath.Join(src, "link")))
+	bob := lab.Client("bob")
+	err := tree.putBeside(src, Sync{Update: true}, func() {
+		for _, name := range []string{"/t/dir", "/t/link"} {
+			if _, err := bob.WriteFile(t.Context(), name, []byte("bob")); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	if err == nil {
+		t.Error("a put that could not make two entries succeeds")
+	}
+	tree.expectFiles("a=mine dir=bob link=bob")
+}
