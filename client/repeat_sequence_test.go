@@ -1,6 +1,11 @@
 package client_test
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
+)
 
 func TestSavingAgainGivesARewriteItsName(t *testing.T) {
 	cutOffCase{common: "write f old", daveCut: "write f; write f new", want: "f=new"}.check(t)
@@ -35,4 +40,15 @@ func TestSavingAgainPutsBackWhatMadeWayInVain(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The copy of g takes the room that the removal of f has made.
+func TestSavingAgainLeavesNoNameEmptyUnderAFullQuota(t *testing.T) {
+	openbug.Expect(t)
+	th := cutOffCase{common: "write f old; write g old", daveCut: "rm f; write g dave; write f new", since: "write g alice"}.split(t)
+	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 2}, "/docs"))
+	th.dave.saveAgain()
+	if th.dave.texts("/docs")["/docs/f"] == "" {
+		openbug.Shown(t, "both histories had f, and now there is only %s", th.dave.contents("/docs"))
+	}
 }

@@ -6,6 +6,9 @@ Date: 2027-01-09. Status: open for a port that the user fixes.
 
 **Cause.** The example had `--listen`, though the default is a free port.
 
-**Fix.** The manual and the help read the address that the server prints. The tools cannot tell who answers plain HTTP, so `--listen` keeps that risk, and says so.
+**Fix.** The manual and the help read the address that the server prints.
+
+**Why `--listen` cannot be fixed.** The harm is done by two other programs, while no Forkguard runs: the build tool calls a port, and a stranger answers. A `cache serve` that finds its port taken already fails.
+Only the tool could tell them apart, by TLS, which ccache does not speak. Refusing fixed ports would take a documented flag away. A port below 1024 is safe, where the account may bind one.
 
 **Test.** `the-manuals-cache-is-not-at-a-port-that-others-can-take`.
