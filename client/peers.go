@@ -81,10 +81,7 @@ func (g *gossiper) Alarmed() bool                   { return g.client.Status().A
 
 func (g *gossiper) HeadNote() string { return g.client.device.HeadNote() }
 
-func (g *gossiper) ShowsFork(note string) bool {
-	isElsewhere, _ := g.client.device.Inspect(note)
-	return isElsewhere
-}
+func (g *gossiper) Rebut(note string) string { return g.client.device.Rebut(note) }
 
 // Enrolled asks the servers about a stranger, but at most once a second.
 func (g *gossiper) Enrolled(ctx context.Context, key format.PublicKey) bool {

@@ -142,7 +142,7 @@ type liar struct{ note atomic.Pointer[string] }
 func (l *liar) Note(context.Context) string                   { return *l.note.Load() }
 func (l *liar) HeadNote() string                              { return *l.note.Load() }
 func (*liar) Enrolled(context.Context, format.PublicKey) bool { return true }
-func (*liar) ShowsFork(string) bool                           { return false }
+func (*liar) Rebut(string) string                             { return "" }
 func (*liar) Judge(context.Context, gossip.Received)          {}
 func (*liar) Alarmed() bool                                   { return false }
 

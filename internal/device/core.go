@@ -39,6 +39,8 @@ type core struct {
 	fatal    error         // an alarm, or ErrClosed
 	changed  chan struct{} // closed when something that callers wait for happens
 
+	trail trailWriter
+
 	unrecorded bool      // the memory has moved since the journal's last entry
 	unsynced   time.Time // when the journal was first left unsynced, or zero
 
@@ -65,6 +67,7 @@ type core struct {
 
 func newDevice(config Config) *Device {
 	c := &core{config: config, starting: make(semaphore, 1), policyNews: make(chan struct{}, 1)}
+	c.trail = trailWriter{dir: config.Dir}
 	c.session = session{core: c}
 	c.reader = reader{core: c, reads: map[uint64]*readCall{}, readSlots: admission{least: leastReads, most: wire.MaxReads / 4}}
 	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1), admission: admission{least: leastUpdates, most: wire.MaxWindow}}

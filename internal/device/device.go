@@ -107,7 +107,7 @@ func Open(c Config) (*Device, error) {
 	d := newDevice(c)
 	d.verifier = verify.Client{
 		Key: c.Key, Job: c.Job, NoVouches: c.NoVouches, Async: runInBackground,
-		InvitedNodes: c.Nodes, LearnedCharter: readCharter(c.Dir, c.Charter),
+		InvitedNodes: c.Nodes, LearnedCharter: readCharter(c.Dir, c.Charter), KeptTrails: d.keptTrails,
 	}
 	d.instance = nonce()
 	d.evidence.datedEpochs = readSightings(c.Dir)
@@ -348,6 +348,7 @@ func (d *Device) Close(ctx context.Context) error {
 	d.halt(ErrClosed)
 	d.timer.Stop()
 	d.evidence.saveVouches()
+	d.trail.close()
 	d.mu.Unlock()
 	d.stop()
 	d.history.archive.drop(nil)

@@ -22,7 +22,7 @@ import (
 // length at the start of the note says where the last one must be.
 const (
 	noteBegin   = "BEGIN FORKGUARD NOTE "
-	noteVersion = "4"
+	noteVersion = "5"
 	noteEnd     = "END FORKGUARD NOTE"
 	lengthSize  = 4
 )
@@ -54,7 +54,7 @@ func ParseNote(text string) (*verify.Note, error) {
 	if !begins {
 		return nil, errNoteDamaged
 	}
-	for _, version := range []string{noteVersion, "3"} { // 3 is 4 with no window
+	for _, version := range []string{noteVersion, "4", "3"} { // 4 has no trail, and 3 no window either
 		if text, ok := strings.CutPrefix(text, version); ok {
 			return parseNote(text, (*verify.Note).CodeWhole)
 		}
@@ -113,7 +113,41 @@ func (d *Device) Note(ctx context.Context) string {
 	defer d.mu.Unlock()
 	d.sealer.sealAll(ctx) // if that fails, the note says so
 	d.evidence.traceSuccession()
-	return FormatNote(d.verifier.Note(d.config.FS))
+	return FormatNote(d.verifier.Note(d.config.FS, d.disputedSizes()...))
+}
+
+// disputedSizes returns that of the head which the alarm shows to be on another branch, if any. The mutex is held.
+func (d *core) disputedSizes() []uint64 {
+	switch alarm, hasAlarm := errors.AsType[*Alarm](d.fatal); {
+	case !hasAlarm:
+	case alarm.Evidence.Split != nil:
+		return []uint64{alarm.Evidence.Split.Head.Size()}
+	case alarm.Evidence.PinConflict != nil:
+		return []uint64{alarm.Evidence.PinConflict.Receipt.Size()}
+	}
+	return nil
+}
+
+// snapshot returns a copy of the verifier, so that judging a stranger's note holds up no work.
+func (d *Device) snapshot() *verify.Client {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.evidence.traceSuccession()
+	return new(d.verifier)
+}
+
+// Rebut returns "" unless nodes have signed another history for a note. It then returns
+// the device's own, made so that the other's author finds the fork too. It changes nothing.
+func (d *Device) Rebut(text string) string {
+	theirs, err := ParseNote(text)
+	if err != nil {
+		return ""
+	}
+	own := d.snapshot()
+	if isElsewhere, _ := own.Inspect(d.config.FS, theirs); !isElsewhere {
+		return ""
+	}
+	return FormatNote(own.Note(d.config.FS, theirs.Head.Size()))
 }
 
 // HeadNote is verify.Client.HeadNote, as text.
@@ -128,15 +162,11 @@ func (d *Device) Instance() [16]byte { return d.instance }
 
 // Inspect is verify.Client.Inspect for a note as text.
 func (d *Device) Inspect(text string) (isElsewhere, isNews bool) {
-	d.mu.Lock()
-	d.evidence.traceSuccession()
-	snapshot := d.verifier
-	d.mu.Unlock() // a stranger must not hold up the device's work
 	theirs, err := ParseNote(text)
 	if err != nil {
 		return false, false
 	}
-	return snapshot.Inspect(d.config.FS, theirs)
+	return d.snapshot().Inspect(d.config.FS, theirs)
 }
 
 // Compare judges a colleague's note. Forked comes with the *Alarm. Servers are

@@ -26,13 +26,7 @@ func (d *Device) Receipt() *format.Receipt {
 }
 
 // UnsealedNote is Note that signs no seal, and holds up no work.
-func (d *Device) UnsealedNote() string {
-	d.mu.Lock()
-	d.evidence.traceSuccession()
-	snapshot := d.verifier
-	d.mu.Unlock()
-	return FormatNote(snapshot.Note(d.config.FS))
-}
+func (d *Device) UnsealedNote() string { return FormatNote(d.snapshot().Note(d.config.FS)) }
 
 // PolicyNews tells one reader that KnownPolicy has changed.
 func (d *Device) PolicyNews() <-chan struct{} { return d.policyNews }
@@ -101,12 +95,7 @@ var (
 // TraceReceipt is for a receipt that stays unplaced. It returns an error if nodes
 // have signed that in another generation, and it is not proved to be on the device's history.
 func (d *Device) TraceReceipt(ctx context.Context, r *format.Receipt) error {
-	snapshot := func() *verify.Client {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		return new(d.verifier)
-	}
-	own := snapshot()
+	own := d.snapshot()
 	if !own.IsOfOtherGeneration(r) {
 		return nil
 	}
@@ -114,7 +103,7 @@ func (d *Device) TraceReceipt(ctx context.Context, r *format.Receipt) error {
 	defer cancel()
 	if r.Generation > own.Head.Generation {
 		d.Refresh(ctx) // if that fails, the generation stays
-		if r.Generation > snapshot().Head.Generation {
+		if r.Generation > d.snapshot().Head.Generation {
 			return errAfterResume
 		}
 		return nil

@@ -169,7 +169,7 @@ func takeOverChosen(dir string) error {
 			names = append(names, file.Name())
 		}
 	}
-	names = append(names, amendmentsFile, journalFile)
+	names = append(names, trailFile, amendmentsFile, journalFile)
 	if err := moveFiles(chosen, dir, names...); err != nil {
 		return err
 	}

@@ -23,6 +23,15 @@ const (
 	maxChanges = 16 * format.MaxChanges
 )
 
+// maxLeaves is as many as nodes keep in memory.
+const maxLeaves = 1 << 14
+
+// TrailReach is the longest jump for which a device gets the hash of each epoch. It falls as the
+// team grows, so that all devices that come back together are sent at most 32 MiB for it.
+func TrailReach(devices int) uint64 {
+	return maxLeaves * format.SmallTeam / uint64(max(devices, format.SmallTeam))
+}
+
 // A Reply moves a client's head forward and answers operations.
 // Each starts from where the last one on its connection ended, so a client's
 // heads are on one line by construction.
@@ -35,7 +44,10 @@ type Reply struct {
 	// EncodedAmendments, if a sender sets it, has their bytes.
 	EncodedAmendments []byte
 
-	Steps        []Step
+	Steps []Step
+	// Leaves are the hashes of all epochs from the client's newest head to the last step. They
+	// come with a Tally, unless the client is a job or they are more than TrailReach.
+	Leaves       []format.Hash
 	Vouches      []VouchProof
 	Attestations TimeAttestations // in place of vouches, if the last step is the horizon
 	// Vector, if not empty, brings the client's vector to the last step.
@@ -74,6 +86,7 @@ type Reply struct {
 func (r *Reply) Code(c *codec.Coder) {
 	CodeAmendments(c, &r.Amendments, r.EncodedAmendments)
 	codec.List(c, &r.Steps, maxNamed+1)
+	codec.List(c, &r.Leaves, maxLeaves)
 	if codec.List(c, &r.Vouches, format.MaxVouchers); len(r.Vouches) == 0 {
 		r.Attestations.Code(c)
 	}

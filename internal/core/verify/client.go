@@ -5,6 +5,7 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -177,6 +178,8 @@ type Client struct {
 	LearnedCharter *format.Charter
 	// Succession is that of Policy, if the file system was founded without root keys. Only notes need it.
 	Succession *Succession
+	// KeptTrails, unless nil, yields what the device has kept of Accepted.Trail, newest first. Only notes need it.
+	KeptTrails iter.Seq[Trail]
 	// Now is the device's clock, set before each Accept. Only a jump to the
 	// horizon depends on it.
 	Now time.Time

@@ -21,6 +21,7 @@ func (c *Client) addFloor(theirs *Note, isOwn bool) {
 	floor.Copies = nil
 	floor.Receipt, floor.Window, floor.Roster = nil, nil, nil
 	floor.Endorsements = nil
+	floor.Trail = nil
 	if isOwn && floor.Head.Generation <= c.Head.Generation {
 		floor.Charter = nil // see Binding for who needs it
 	}

@@ -33,6 +33,8 @@ type Note struct {
 	Window  *Window
 	// Roster is that of Head, once there has been a resume. It is for readers of an earlier generation.
 	Roster format.Roster
+	// Trail, unless nil, leads to Head. It is for readers with a shorter history and no pin.
+	Trail *Trail
 
 	Signature format.Signature
 
@@ -59,7 +61,8 @@ func (n *Note) body(c *codec.Coder) {
 	n.VectorCheckpoint.Code(c)
 	hasWindow := n.Window != nil
 	omitsWindow := n.omitsWindow()
-	c.Flags(&n.Sealed, &hasWindow, &omitsWindow)
+	hasTrail := n.Trail != nil
+	c.Flags(&n.Sealed, &hasWindow, &omitsWindow, &hasTrail)
 	codec.Uint(c, &n.Device)
 	n.Copy.Code(c)
 	n.Copies.Code(c)
@@ -72,6 +75,12 @@ func (n *Note) body(c *codec.Coder) {
 	if hasWindow || omitsWindow {
 		codec.Option(c, &n.Receipt)
 		n.Roster.Code(c)
+	}
+	if hasTrail {
+		if c.Reading() {
+			n.Trail = new(Trail)
+		}
+		n.Trail.Code(c)
 	}
 	if omitsWindow != n.omitsWindow() {
 		c.Fail("bad note")
@@ -99,9 +108,13 @@ func (n *Note) claim() format.Claim {
 }
 
 // Note returns the client's note. The caller names the file system, for a
-// device that has never met a server has no policy.
-func (c *Client) Note(fs format.Hash) *Note {
+// device that has never met a server has no policy. disputed are the sizes of heads on other branches,
+// whose holders are to find the fork in this note too.
+func (c *Client) Note(fs format.Hash, disputed ...uint64) *Note {
 	n := c.wholeNote(fs)
+	if n.Head.Size() > 1 {
+		n.Trail = c.trailOfNote(disputed)
+	}
 	if n.Window != nil && !n.Window.fitsNote() {
 		n.Window = nil
 	}
@@ -247,7 +260,7 @@ func (c *Client) findEvidence(mine, theirs *Note) (e *Evidence, isMutual bool) {
 }
 
 // Compare judges another device's note with no help from a server, and makes it a floor. Both
-// sides reach the same verdict, unless only the policy of one of them shows the fork, or a window that its note leaves out.
+// sides reach the same verdict, unless only the policy of one of them shows the fork, or a window or trail that its note leaves out.
 //
 // Forked comes with an *Alarm, or else with ErrCutOff. The root keys have then chosen this device's history
 // over the author's, so it is for the author alone to stop. But he cannot see that in a note, and must be told.
@@ -261,6 +274,10 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	}
 	mine := c.wholeNote(fs)
 	conflict, isMutual := c.findEvidence(mine, theirs)
+	split, byTrail := c.followTrail(mine, theirs)
+	if conflict == nil && split != nil {
+		conflict = &Evidence{Split: split}
+	}
 	switch isStale := c.isStale(&theirs.Head); {
 	case isStale && conflict == nil:
 		return Unproven, ErrStaleNote
@@ -287,7 +304,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	byPins := mine.holdsReceipt(theirs) || theirs.holdsReceipt(mine)
 	// A window that was left out may rule out this client's receipt, and its author would then be told Forked.
 	isWhole := !note.omitsWindow()
-	if !isLater && isWhole && (bySeals || byPins) {
+	if !isLater && isWhole && (bySeals || byPins || byTrail) {
 		return Consistent, nil
 	}
 	return Unproven, nil

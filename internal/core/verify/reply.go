@@ -38,6 +38,8 @@ type Accepted struct {
 	Amendments []format.Amendment
 	// Landmarks are the new heads at which files had changed.
 	Landmarks []format.Head
+	// Trail leads from what was the newest head to what is now.
+	Trail []Subtree
 }
 
 // A ReadResult answers a read's queries, at Accepted.At.
@@ -127,14 +129,18 @@ func (c *Client) AcceptWith(parser *merkle.Parser, r *proof.Reply) (Accepted, er
 // advance moves the head, the policy, the window and the vector.
 func (k *check) advance() error {
 	r, generation := k.reply, k.Head.Generation
+	newest := *k.Newest()
 	keepsTally := r.Tally == nil && len(r.Epochs) == 0
 	if r.Tally == nil && k.Window.End() < k.Size() {
 		return badProof("a job's first reply came without a tally")
 	}
 	if keepsTally {
-		k.Window.add(r.Summaries...)
+		k.addSummaries()
 	}
 	if err := k.jump(); err != nil {
+		return err
+	}
+	if err := k.takeLeaves(&newest); err != nil {
 		return err
 	}
 	vector, err := k.takeDeltas()
@@ -147,7 +153,7 @@ func (k *check) advance() error {
 		}
 	}
 	if !keepsTally {
-		k.Window.add(r.Summaries...)
+		k.addSummaries()
 	}
 	if k.Window.End() < k.Size() || len(k.Window.Summaries) > proof.MaxSummaries {
 		return badProof("a head came without its tally")
@@ -233,6 +239,9 @@ func (k *check) append(h *format.Header) bool {
 	changesFiles := h.Files != k.Head.Header.Files
 	k.Head = format.Checkpoint{Before: k.history.Clone(), Header: *h, Node: k.reply.Node, Signature: k.reply.Signature}
 	k.passed = append(k.passed, placedHeader{k.Head.Before, h})
+	if h.Number >= k.Window.End() {
+		k.out.Trail = append(k.out.Trail, Subtree{Root: h.Leaf()})
+	}
 	if h.Number == k.Window.End() && h.Pinning {
 		k.Window.add(h.Summary())
 	}
@@ -253,7 +262,7 @@ func (k *check) jump() error {
 		step := &r.Steps[i]
 		k.passBase(step.Header.Number)
 		k.Window.extend(&k.history, step.Header.Number)
-		if rest, _ := k.history.Extend(step.Header.Number, step.Gap); len(rest) > 0 || !k.append(&step.Header) {
+		if !k.crossGap(step) || !k.append(&step.Header) {
 			return badProof("the new head does not extend the old one")
 		}
 	}
@@ -276,6 +285,16 @@ func (k *check) jump() error {
 		return badProof("too few users vouch for the head")
 	}
 	return nil
+}
+
+// crossGap extends the history and the trail to just before a step's header, and reports whether its gap fits.
+func (k *check) crossGap(step *proof.Step) bool {
+	from := k.history.Size
+	if rest, isThere := k.history.Extend(step.Header.Number, step.Gap); len(rest) > 0 || !isThere {
+		return false
+	}
+	k.out.Trail = AppendSpan(k.out.Trail, from, step.Header.Number, step.Gap)
+	return true
 }
 
 // passBase keeps the history up to the first header that the reply names, if the summaries lead there

@@ -172,9 +172,12 @@ func (c *checker) serve(ctx context.Context, conn *wire.Conn) {
 func (c *checker) swapNotes(conn *wire.Conn) {
 	conn.Allow(format.MaxNote)
 	var in message
-	if receive(conn, &in) == nil && c.device.ShowsFork(in.Note) {
+	if receive(conn, &in) != nil {
+		return
+	}
+	if rebuttal := c.device.Rebut(in.Note); rebuttal != "" {
 		c.device.Judge(expiredContext(), Received{From: conn.Peer, Note: in.Note})
-		conn.Send(0, &message{Note: c.device.UnsealedNote()})
+		conn.Send(0, &message{Note: rebuttal})
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 // Each side sends one message. It has the whole note if the sender takes the other for a colleague, and
 // otherwise only its head and charter. Two sides of a fork need not agree on who is a colleague, so each
-// judges whatever it gets. Whoever is shown a fork gives its whole note too: the caller in a second message.
+// judges whatever it gets. Whoever is shown a fork gives a whole note that proves it to the other: the caller in a second message.
 const service wire.Service = "forkguard3/notes"
 
 type message struct {
@@ -74,13 +74,13 @@ func (g *Gossip) exchange(ctx context.Context, p peer, out *message) (Received, 
 		return Received{}, stranger
 	case !isColleague:
 		got.Unacquainted = stranger
-		if g.Device.ShowsFork(in.Note) {
-			handOver(conn, out.Note)
-		}
 	case in.HeadOnly:
 		got.Unacquainted = fmt.Errorf("the device at %s does not know this one to be enrolled; swap notes by hand, or have it call this one", p.Addr)
 	default:
 		g.learn(g.Self, append(in.Peers, peer{conn.Peer, p.Addr}))
+	}
+	if rebuttal := g.Device.Rebut(in.Note); rebuttal != "" {
+		handOver(conn, rebuttal)
 	}
 	return got, nil
 }
@@ -110,12 +110,16 @@ func (g *Gossip) answer(ctx context.Context, conn *wire.Conn, isColleague bool) 
 			in.Peers = append(in.Peers, peer{conn.Peer, net.JoinHostPort(host, strconv.Itoa(int(in.Port)))})
 		}
 		g.learn(g.Self, in.Peers)
-	case g.Device.ShowsFork(in.Note):
-		out = &message{Note: g.Device.Note(expiredContext())}
+	}
+	rebuttal := g.Device.Rebut(in.Note)
+	if rebuttal != "" {
+		out.Note = rebuttal
+		out.HeadOnly = false
 	}
 	conn.Send(0, out)
 	var second message
-	if in.HeadOnly && receive(conn, &second) == nil {
+	callerMayKnowMore := in.HeadOnly || rebuttal == ""
+	if callerMayKnowMore && receive(conn, &second) == nil {
 		in = second
 	}
 	got := Received{From: conn.Peer, Note: in.Note}

@@ -33,8 +33,8 @@ type Device interface {
 	HeadNote() string
 	// Enrolled reports whether a key is a colleague's.
 	Enrolled(ctx context.Context, key format.PublicKey) bool
-	// ShowsFork reports whether nodes have signed another history for a note, and changes nothing.
-	ShowsFork(note string) bool
+	// Rebut returns a whole note that shows a fork to another's author, or "" if there is none. It changes nothing.
+	Rebut(note string) string
 	// Judge is given each note that comes by itself.
 	Judge(ctx context.Context, got Received)
 	// Alarmed reports whether it has stopped work.

@@ -239,7 +239,7 @@ func (r *Reporter) judge(l peer, sent *format.Receipt, in *answer) verify.Placem
 func (r *Reporter) swapNotes(ctx context.Context, conn *wire.Conn) {
 	var out, in message
 	r.unlessStopped(ctx, func() { out.Note = r.Device.UnsealedNote() })
-	if errors.Join(conn.Send(0, &out), receive(conn, &in)) == nil && r.Device.ShowsFork(in.Note) {
+	if errors.Join(conn.Send(0, &out), receive(conn, &in)) == nil && r.Device.Rebut(in.Note) != "" {
 		r.unlessStopped(ctx, func() { r.Device.Judge(expiredContext(), Received{From: conn.Peer, Note: in.Note}) })
 	}
 }

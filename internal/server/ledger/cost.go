@@ -72,7 +72,7 @@ func sizeOf(counted []format.Counted) (bytes int) {
 
 // ReplySize returns about how many bytes the large parts of a reply take.
 func ReplySize(r *proof.Reply) int {
-	size := len(r.Files) + len(r.Registry) + len(r.HeadRegistry) + len(r.Vector) + summaryBytes*len(r.Summaries)
+	size := len(r.Files) + len(r.Registry) + len(r.HeadRegistry) + len(r.Vector) + summaryBytes*(len(r.Summaries)+len(r.Leaves))
 	for i := range r.Epochs {
 		size += replaySize(&r.Epochs[i])
 	}

@@ -79,6 +79,20 @@ func (l *Ledger) appendConsistencyPath(span []format.Hash, from, to uint64) []fo
 	return format.AppendSpan(slices.Grow(span, 12), from, to, l.subtree)
 }
 
+// leafHashes returns those of the epochs between two sizes. Some may be on disk, so it lets apply in between.
+func (l *Ledger) leafHashes(from, to uint64) []format.Hash {
+	leaves := make([]format.Hash, to-from)
+	for chunk := range slices.Chunk(leaves, 64) {
+		l.mu.RLock()
+		for i := range chunk {
+			chunk[i] = l.subtree(0, from)
+			from++
+		}
+		l.mu.RUnlock()
+	}
+	return leaves
+}
+
 // Frontier returns the history at a size.
 func (l *Ledger) Frontier(size uint64) format.Frontier {
 	return format.Frontier{Size: size, Peaks: l.ConsistencyPath(0, size)}

@@ -152,6 +152,7 @@ func (b *replyBuilder) window(c *Cursor, plan *Plan) (err error) {
 		if err != nil {
 			return err
 		}
+		b.addLeaves()
 	}
 	if b.Tally != nil || len(b.Epochs) > 0 {
 		c.TallySize = b.size()
@@ -160,6 +161,22 @@ func (b *replyBuilder) window(c *Cursor, plan *Plan) (err error) {
 	builder.summaries, err = b.appendSummaries(builder.summaries[:0], max(b.old.NewestSize, c.TallySize), c.NewestSize)
 	b.Summaries = builder.summaries
 	return err
+}
+
+// addLeaves gives a device the hash of each epoch that it jumps over with no summary, if those are within its reach.
+func (b *replyBuilder) addLeaves() {
+	missed := b.jumped - min(b.old.NewestSize, b.jumped)
+	if missed < 2 || b.old.Device.IsJob() { // it gets the header of the last
+		return
+	}
+	policy := b.Tip().State.Policy
+	devices := len(policy.Devices) // at most as many as at the end of the jump
+	for _, later := range b.Ledger.Amendments(policy.NumberAt(b.jumped)+1, policy.Number+1) {
+		devices -= len(later.Devices)
+	}
+	if missed <= proof.TrailReach(devices) {
+		b.Reply.Leaves = b.leafHashes(b.old.NewestSize, b.jumped)
+	}
 }
 
 // wantsTally reports whether the client needs the tally at the end of the jump, or is better off with it.

@@ -201,7 +201,7 @@ func wholeTally(t format.Tally) *format.TallyDelta { return new(t.Since(format.T
 
 func (b *Branch) jump(r *wire.Reply, c *Cursor, to uint64, vouches []format.Vouch) {
 	h := &b.history
-	r.Steps = h.steps(min(c.Newest, to-1), to)
+	r.Steps, r.Leaves = h.jump(min(c.Newest, to-1), to)
 	r.Amendments = h.amendments[h.At(c.Size).State.Policy.Number+1 : h.At(to).State.Policy.Number+1]
 	for _, v := range vouches {
 		r.Vouches = append(r.Vouches, proof.VouchProof{Vouch: v, After: h.span(nil, to, v.Size)})

@@ -121,6 +121,16 @@ func (h *History) past(number, in uint64) proof.HeaderProof {
 	return proof.HeaderProof{Before: h.frontier(number), Header: h.epochs[number].Header, After: h.span(nil, number+1, in)}
 }
 
+// jump is steps, with the hashes of the epochs between.
+func (h *History) jump(from, to uint64) (steps []proof.Step, leaves []format.Hash) {
+	if missed := to - from; missed > 1 && missed <= proof.TrailReach(0) {
+		for size := from; size < to; size++ {
+			leaves = h.span(leaves, size, size+1)
+		}
+	}
+	return h.steps(from, to), leaves
+}
+
 // steps leads from one size to another: in one step, or in none if they are equal.
 func (h *History) steps(from, to uint64) []proof.Step {
 	if from == to {

@@ -25,7 +25,7 @@ func (b *Branch) Jump(from, policy uint64) *wire.Reply {
 	h := &b.history
 	tip := &h.Tip().State
 	r := new(wire.Reply)
-	r.Steps = h.steps(from, h.Size())
+	r.Steps, r.Leaves = h.jump(from, h.Size())
 	r.Amendments = h.amendments[min(policy, tip.Policy.Number)+1:]
 	r.Vector = tip.Vector.Delta()
 	r.FullVector = true

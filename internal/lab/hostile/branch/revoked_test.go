@@ -69,7 +69,7 @@ func bait(b *Branch, size uint64, convince func(*wire.Reply, format.Head)) func(
 		r := new(wire.Reply)
 		var head format.Head
 		b.Use(func(h *History) {
-			r.Steps = h.steps(from, size)
+			r.Steps, r.Leaves = h.jump(from, size)
 			r.Amendments = h.amendments[h.At(from).State.Policy.Number+1 : h.At(size).State.Policy.Number+1]
 			r.Vector = h.At(size).State.Vector.Delta()
 			r.FullVector = true

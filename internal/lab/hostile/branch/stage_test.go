@@ -163,7 +163,7 @@ func (s *stage) lead(name string, size uint64, vouches []proof.VouchProof) {
 		}
 		r := new(wire.Reply)
 		s.Use(func(h *History) {
-			r.Steps = h.steps(c.Size, size)
+			r.Steps, r.Leaves = h.jump(c.Size, size)
 			r.Tally = wholeTally(h.At(size).State.Tally)
 			r.Signature = s.checkpoint(size).Signature
 		})

@@ -1,0 +1,171 @@
+package verify_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/openbug"
+)
+
+// pad adds empty epochs.
+func (s scene) pad(epochs int) {
+	for range epochs {
+		s.Order(nil)
+	}
+}
+
+// follow is accept for a client that keeps its trail.
+func (s scene) follow(c *verify.Client, r *proof.Reply) {
+	s.t.Helper()
+	trail := verify.Trail{Before: c.Newest().Frontier()}
+	trail.Parts = s.accept(c, r).Trail
+	kept := []verify.Trail{trail}
+	if c.KeptTrails != nil {
+		kept = slices.AppendSeq(kept, c.KeptTrails)
+	}
+	c.KeptTrails = slices.Values(kept)
+}
+
+// twoJobs returns a job that has succeeded on a history, and one that has done so on a branch of its own.
+func twoJobs(t *testing.T) (s scene, honest, forked *verify.Client) {
+	s, _, grant := jobScene(t)
+	honest, forked = jobTeam.JobClient(grant, "honest"), jobTeam.JobClient(grant, "forked")
+	for job, side := range map[*verify.Client]scene{honest: s, forked: s.fork(s.Size())} {
+		side.save(job, fx.Write("f", 1))
+		side.do(job, seal)
+	}
+	return s, honest, forked
+}
+
+func TestATrailJudgesAJobsNoteHoweverItsReaderWentOn(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s, honest, forked := twoJobs(t)
+		reader := jobTeam.Client(alice)
+		for range 1 + random.IntN(6) {
+			s.pad(random.IntN(100))
+			op := ask(reader, stat(""))
+			s.Ticket(op)
+			s.follow(reader, []func(*verify.Client, ...*verify.Op) *proof.Reply{s.jump, s.replay}[random.IntN(2)](reader, op))
+		}
+		if verdict, err := compareJobs(reader, honest); verdict != verify.Consistent || err != nil {
+			t.Errorf("seed %d: the honest job is %v: %v", seed, verdict, err)
+		}
+		_, found := compareJobs(reader, forked)
+		_, told := forked.Compare(jobTeam.Policy.FS, sent(reader.Note(jobTeam.Policy.FS, forked.Newest().Size())))
+		for _, err := range []error{found, told} {
+			alarm, ok := err.(*verify.Alarm)
+			if !ok {
+				t.Fatalf("seed %d: the reader finds %v, and the job is told %v", seed, found, told)
+			}
+			alarm.Amendments = []format.Amendment{jobTeam.Genesis.Amendment}
+			if _, err := sent(alarm).Check(); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		}
+	}
+}
+
+func TestAJumpNeedsTheTrueHashOfEachEpoch(t *testing.T) {
+	s, reader := newScene(t), team.Client(alice)
+	s.pad(20)
+	for _, spoil := range []func([]format.Hash) []format.Hash{
+		func([]format.Hash) []format.Hash { return nil },
+		func(l []format.Hash) []format.Hash { return l[1:] },
+		func(l []format.Hash) []format.Hash { return append(l, l[0]) },
+		func(l []format.Hash) []format.Hash { l[7][0]++; return l },
+	} {
+		r := s.jump(reader)
+		r.Leaves = spoil(r.Leaves)
+		s.reject(reader, r)
+	}
+	s.accept(reader, s.jump(reader))
+}
+
+func TestAFalseTrailRaisesNoAlarmAndHidesNoFork(t *testing.T) {
+	s, honest, forked := twoJobs(t)
+	s.pad(30)
+	reader := jobTeam.Client(alice)
+	op := ask(reader, stat(""))
+	s.Ticket(op)
+	s.follow(reader, s.jump(reader, op))
+	whole := slices.Collect(reader.KeptTrails)[0]
+	for i := range whole.Parts {
+		for _, part := range []verify.Subtree{{}, {Level: 1, Root: whole.Parts[i].Root}, {Level: 63}, {Level: 200}} {
+			spoilt := verify.Trail{Before: whole.Before, Parts: slices.Clone(whole.Parts)}
+			spoilt.Parts[i] = part
+			reader.KeptTrails = slices.Values([]verify.Trail{spoilt})
+			for _, job := range []*verify.Client{honest, forked} {
+				if verdict, err := compareJobs(reader, job); verdict != verify.Unproven || err != nil {
+					t.Fatalf("with %v as part %d, %v: %v", part, i, verdict, err)
+				}
+			}
+		}
+	}
+}
+
+func TestServersCannotHideAJobsForkBehindEmptyEpochs(t *testing.T) {
+	openbug.Expect(t)
+	s, _, forked := twoJobs(t)
+	s.pad(int(proof.TrailReach(0)))
+	reader := jobTeam.Client(alice)
+	s.follow(reader, s.jump(reader))
+	if verdict, _ := compareJobs(reader, forked); verdict == verify.Unproven {
+		openbug.Shown(t, "after a jump beyond the trail's reach, a forked job's note is only unproven")
+	} else if verdict != verify.Forked {
+		t.Fatal(verdict)
+	}
+}
+
+// swollenFork returns what Bob is told by the note with which Alice answers his. She has too many pins for a note, and has jumped over some epochs.
+func swollenFork(t *testing.T, epochs int) verify.Verdict {
+	left, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	right := left.fork(left.Size())
+	right.pad(1)
+	right.read(b, stat("f"))
+	left.pad(epochs)
+	left.follow(a, left.jump(a))
+	left.follow(a, left.swollen(a, 70_000))
+	if verdict, err := compare(a, b.Note(fs)); verdict != verify.Forked {
+		t.Fatalf("the longer side is told %v: %v", verdict, err)
+	}
+	verdict, _ := compare(b, a.Note(fs, b.Receipt.Size()))
+	return verdict
+}
+
+func TestANoteWithNoWindowShowsItsForkByItsTrail(t *testing.T) {
+	if verdict := swollenFork(t, 500); verdict != verify.Forked {
+		t.Error(verdict)
+	}
+}
+
+func TestANoteWithNoWindowShowsAForkBeyondItsTrail(t *testing.T) {
+	openbug.Expect(t)
+	if verdict := swollenFork(t, int(proof.TrailReach(0))+1); verdict == verify.Unproven {
+		openbug.Shown(t, "only the side with the longer history is told of the fork")
+	} else if verdict != verify.Forked {
+		t.Fatal(verdict)
+	}
+}
+
+// BenchmarkLongestTrail has a device come back from the longest absence for which it gets every epoch's hash.
+func BenchmarkLongestTrail(b *testing.B) {
+	s := newScene(b)
+	s.pad(int(proof.TrailReach(0)))
+	for _, name := range []string{"within reach", "beyond it"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				c := team.Client(alice)
+				s.accept(c, s.jump(c))
+			}
+			b.ReportMetric(float64(len(codec.Encode(s.jump(team.Client(alice))))), "bytes")
+		})
+		s.pad(1)
+	}
+}

@@ -1,0 +1,157 @@
+package device
+
+import (
+	"os"
+	"path/filepath"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
+)
+
+// A device keeps its trail in two files of cells, each a level and a hash. A cell with the level runStart begins
+// a run: first the peaks of a history, whose levels have peakBit set, and then the subtrees that follow.
+//
+// The files are never synced, and package verify believes nothing in them that does not hash to the device's head.
+// A write that fails, or that a power cut undoes, costs the trail up to there, and nothing else.
+const (
+	trailFile    = "trail"
+	oldTrailFile = "trail.old"
+
+	cellSize = 1 + len(format.Hash{})
+	runStart = 0xff
+	peakBit  = 0x80
+
+	runCells  = 1 << 10 // so that a note need not hash a whole file
+	fileCells = 1 << 17
+)
+
+// keepTrail is called before the journal has the new head, so a kill leaves no hole. The mutex is held.
+func (d *core) keepTrail(from *format.Checkpoint, parts []verify.Subtree) {
+	if err := d.trail.add(from, parts); err != nil {
+		d.config.Logger.Debug("cannot keep the trail", "error", err)
+	}
+}
+
+// A trailWriter is guarded by the device's mutex.
+type trailWriter struct {
+	dir   string
+	file  *os.File
+	cells int            // in the file
+	last  verify.Subtree // its last cell
+}
+
+// add appends the parts that follow a head.
+func (w *trailWriter) add(head *format.Checkpoint, parts []verify.Subtree) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	if err := w.makeRoom(); err != nil {
+		return err
+	}
+	data := make([]byte, 0, len(parts)*cellSize)
+	endsAtHead := w.last == verify.Subtree{Root: head.Header.Leaf()}
+	if !endsAtHead || w.cells%runCells+len(parts) >= runCells {
+		data = appendRunStart(data, head.Frontier())
+	}
+	for _, part := range parts {
+		data = appendCell(data, part)
+	}
+	if _, err := w.file.WriteAt(data, int64(w.cells*cellSize)); err != nil {
+		return err
+	}
+	w.cells += len(data) / cellSize
+	w.last = parts[len(parts)-1]
+	return nil
+}
+
+// makeRoom leaves a file open that is not full.
+func (w *trailWriter) makeRoom() error {
+	if w.file == nil {
+		if err := w.open(); err != nil {
+			return err
+		}
+	}
+	if w.cells < fileCells {
+		return nil
+	}
+	w.file.Close()
+	w.file = nil
+	if err := os.Rename(filepath.Join(w.dir, trailFile), filepath.Join(w.dir, oldTrailFile)); err != nil {
+		return err
+	}
+	return w.open()
+}
+
+func (w *trailWriter) open() error {
+	file, err := os.OpenFile(filepath.Join(w.dir, trailFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		file.Close()
+		return err
+	}
+	*w = trailWriter{dir: w.dir, file: file, cells: int(info.Size()) / cellSize}
+	last := make([]byte, cellSize)
+	if _, err := file.ReadAt(last, int64((w.cells-1)*cellSize)); err == nil {
+		w.last = cellAt(last)
+	}
+	return nil
+}
+
+func (w *trailWriter) close() {
+	if w.file != nil {
+		w.file.Close()
+	}
+}
+
+func appendCell(data []byte, s verify.Subtree) []byte {
+	return append(append(data, s.Level), s.Root[:]...)
+}
+
+func cellAt(data []byte) verify.Subtree {
+	return verify.Subtree{Level: data[0], Root: format.Hash(data[1:cellSize])}
+}
+
+func appendRunStart(data []byte, history format.Frontier) []byte {
+	data = appendCell(data, verify.Subtree{Level: runStart})
+	for _, peak := range verify.AppendSpan(nil, 0, history.Size, history.Peaks) {
+		peak.Level |= peakBit
+		data = appendCell(data, peak)
+	}
+	return data
+}
+
+// parseRun is given the cells that follow a runStart.
+func parseRun(data []byte) (run verify.Trail, ok bool) {
+	for ; len(data) > 0; data = data[cellSize:] {
+		cell := cellAt(data)
+		if cell.Level&peakBit == 0 {
+			run.Parts = append(run.Parts, cell)
+			continue
+		}
+		size := run.Before.Size + 1<<(cell.Level&^peakBit)
+		if _, fits := run.Before.Extend(min(size, format.MaxHistory), []format.Hash{cell.Root}); !fits {
+			return run, false
+		}
+	}
+	return run, true
+}
+
+// keptTrails yields the runs in a home, newest first. It needs no mutex.
+func (d *core) keptTrails(yield func(verify.Trail) bool) {
+	for _, name := range []string{trailFile, oldTrailFile} {
+		data, _ := os.ReadFile(filepath.Join(d.config.Dir, name)) // what cannot be read shows nothing
+		end := len(data) - len(data)%cellSize
+		for at := end - cellSize; at >= 0; at -= cellSize {
+			if data[at] != runStart {
+				continue
+			}
+			if run, ok := parseRun(data[at+cellSize : end]); ok && !yield(run) {
+				return
+			}
+			end = at
+		}
+	}
+}
