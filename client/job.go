@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -36,13 +37,14 @@ func (c *Client) InDoubt() bool { return c.device.InDoubt() }
 // IsJob reports whether a home is one that [NewJob] has made.
 func IsJob(dir string) bool {
 	settings, err := home.Dir(dir).Settings()
-	return err == nil && settings.Token != ""
+	return err == nil && (settings.Grant != nil || settings.Token != "")
 }
 
 // NewJob returns the home, inside dir, of a job that works under a token, and makes it if it is not there.
 // It asks no server. Logs show the name that the job had then.
 //
-// A job is opened like any device. It has succeeded only once [Client.Confirm] or [Client.Close] has.
+// The home does not hold the token, so each process calls NewJob before it opens the job like any device.
+// Otherwise the client can only give and compare notes. A job has succeeded only once [Client.Confirm] or [Client.Close] has.
 func NewJob(dir, token, name string) (string, error) {
 	t, err := parseToken(token)
 	if err != nil {
@@ -54,27 +56,43 @@ func NewJob(dir, token, name string) (string, error) {
 	dir = filepath.Join(dir, "jobs", t.grant.ID().String())
 	key := format.NewPrivateKey(secret.New())
 	identity := Request{User: "job", Device: "job", key: key.Public()}
-	settings := &home.Settings{Identity: codec.Encode(codec.Func(identity.identity)), Token: armor("token", t.Code), Job: name}
+	settings := &home.Settings{Identity: codec.Encode(codec.Func(identity.identity)), Grant: codec.Encode(&t.grant), Job: name}
 	t.invite.pin(settings)
 	err = home.Dir(dir).Create(key, nil, settings)
 	if errors.Is(err, os.ErrExist) {
 		err = nil
 	}
+	givenTokens.Store(string(settings.Grant), t)
 	return dir, fail("create", "job", err)
 }
 
+// givenTokens holds each *token that NewJob was given, by its encoded grant. It is how Open gets one without the disk.
+var givenTokens sync.Map
+
 // credential returns the token of a job's home, and its word on the job's key. Both are nil for a device.
-func credential(s *home.Settings, key format.PrivateKey) (*token, *format.Job, error) {
-	if s.Token == "" {
-		return nil, nil, nil
+// It also returns the key to sign with. A job's takes the token as well as the home's key, so the home alone can sign nothing.
+func credential(s *home.Settings, key format.PrivateKey) (*token, *format.Job, format.PrivateKey, error) {
+	t := new(token)
+	var err error
+	switch given, isGiven := givenTokens.Load(string(s.Grant)); {
+	case isGiven:
+		t = given.(*token)
+		key = secret.JobKey(t.key(), key)
+	case s.Grant != nil:
+		err = codec.Decode(s.Grant, &t.grant)
+	case s.Token != "":
+		t, err = parseToken(s.Token)
+	default:
+		return nil, nil, key, nil
 	}
-	t, err := parseToken(s.Token)
 	if err != nil {
-		return nil, nil, ErrBrokenHome
+		return nil, nil, key, ErrBrokenHome
 	}
 	job := &format.Job{Token: t.grant, Name: s.Job, Key: key.Public()}
-	job.Signature = t.key().Sign(job.Claim(t.invite.FS))
-	return t, job, nil
+	if t.key().Public() == t.grant.Key {
+		job.Signature = t.key().Sign(job.Claim(t.invite.FS))
+	}
+	return t, job, key, nil
 }
 
 // WayThrough returns the names in a directory that lead to those of a job's token, if the

@@ -18,11 +18,11 @@ type JobParts struct {
 
 // JobParts returns those of a job that has worked.
 func (c *Client) JobParts() (JobParts, error) {
-	settings, err := c.keys.home.Settings()
+	settings, key, err := unlock(Options{Home: string(c.keys.home)})
 	if err != nil {
 		return JobParts{}, err
 	}
-	_, job, err := credential(settings, c.key)
+	_, job, _, err := credential(settings, key)
 	return JobParts{c.key, job, c.keys.token.head.Head(), c.device.KnownPolicy()}, err
 }
 

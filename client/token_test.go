@@ -17,14 +17,14 @@ import (
 // startForJobs returns a cluster to which Alice and Bob are connected, and Bob's token for /build/out.
 func startForJobs(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob user, token string) {
 	cluster, alice, bob = start(t, nodes)
-	alice.apply(client.Mkdir("/build", none), client.Mkdir("/build/out", none), alice.file("/build/source", "secret"))
+	alice.apply(client.Mkdir("/build", none), alice.file("/build/source", "secret"))
+	alice.mkzone("/build/out", everybody...)
 	return cluster, alice, bob, bob.token(client.TokenSpec{Confirm: client.ConfirmByColleagues})
 }
 
 func (u user) token(spec client.TokenSpec) string {
 	u.t.Helper()
 	spec.TTL = time.Hour
-	spec.SharedKeys = true
 	if spec.Dirs == nil {
 		spec.Dirs = []string{"/build/out"}
 	}
@@ -246,7 +246,7 @@ func TestNamedListenersCountersignByDefaultAndAfterARestart(t *testing.T) {
 	var token string
 	for i, name := range []string{"alice", "bob"} {
 		alice.ok(alice.AddListener(alice.ctx, client.Listener{User: name, Addr: closedPort(t)}))
-		text, info, err := bob.CreateToken(bob.ctx, client.TokenSpec{Dirs: []string{"/build/out"}, TTL: time.Hour, SharedKeys: true})
+		text, info, err := bob.CreateToken(bob.ctx, client.TokenSpec{Dirs: []string{"/build/out"}, TTL: time.Hour})
 		if err != nil || info.Unattended != (i == 0) {
 			t.Fatalf("with %d listeners: %+v, %v", i+1, info, err)
 		}

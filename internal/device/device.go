@@ -171,7 +171,7 @@ func (d *core) policyChanged() {
 	}
 	if d.isJob() {
 		d.me = d.config.Job.Token.Maker
-		d.enrolled = int(d.me) < len(p.Devices)
+		d.enrolled = int(d.me) < len(p.Devices) && !d.job.lacksToken()
 		d.working.Store(d.enrolled && d.fatal == nil)
 		return
 	}

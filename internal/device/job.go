@@ -20,6 +20,7 @@ import (
 var (
 	ErrOutsideToken  = fmt.Errorf("%w: the token does not cover that", fs.ErrPermission)
 	ErrReadOnlyToken = fmt.Errorf("%w: the token is read-only", fs.ErrPermission)
+	errNoToken = fmt.Errorf("%w: a job's folder does not hold its token, so give that again, with the home that the folder is in", fs.ErrPermission)
 	// These two mean that a job must not report success. Each is also an ErrNoAnswer.
 	ErrNotCountersigned error = unconfirmed("too few colleagues' devices have confirmed the history that this job was shown: either too few are connected, or the servers have forked it")
 	ErrNotSealed        error = unconfirmed("the servers have not acknowledged this job's last seal, so it cannot report success")
@@ -57,6 +58,9 @@ type job struct {
 }
 
 func (d *core) isJob() bool { return d.config.Job != nil }
+
+// lacksToken reports whether the job was opened without its token. It then never counts as enrolled, and so signs no structure.
+func (j *job) lacksToken() bool { return j.config.Job.Signature == format.Signature{} }
 
 // HasHadTokens reports whether any token was made up to the accepted head.
 func (d *Device) HasHadTokens() bool {
@@ -118,6 +122,9 @@ func notAdmitted(err error) error {
 
 // startAtToken is start for a job, which needs only the policy of its token's head.
 func (j *job) startAtToken(ctx context.Context) error {
+	if j.lacksToken() {
+		return errNoToken
+	}
 	var memory verify.DurableState
 	all, err := callArchive(ctx, &j.history, wire.CallPolicy, &wire.Range{To: j.config.Invited.Number + 1}, func(all *wire.Amendments) (err error) {
 		memory, err = verify.NewJobState(j.config.FS, &j.config.JobHead, *all)

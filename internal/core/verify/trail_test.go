@@ -35,6 +35,7 @@ func (s scene) follow(c *verify.Client, r *proof.Reply) {
 // twoJobs returns a job that has succeeded on a history, and one that has done so on a branch of its own.
 func twoJobs(t *testing.T) (s scene, honest, forked *verify.Client) {
 	s, _, grant := jobScene(t)
+	s.pad(3) // or the jobs would end at a power of two, where even a long jump shows the root
 	honest, forked = jobTeam.JobClient(grant, "honest"), jobTeam.JobClient(grant, "forked")
 	for job, side := range map[*verify.Client]scene{honest: s, forked: s.fork(s.Size())} {
 		side.save(job, fx.Write("f", 1))

@@ -153,6 +153,12 @@ func NewIdentity(device format.PrivateKey) Identity {
 	return Identity{must(ecdh.X25519().NewPrivateKey(Secret(device.Seed()).derive("wrap")))}
 }
 
+// JobKey derives the key that a job signs with from its token's and its home's.
+func JobKey(token, home format.PrivateKey) format.PrivateKey {
+	seed := home.Seed()
+	return format.NewPrivateKey([32]byte(Secret(token.Seed()).derive("job" + string(seed[:]))))
+}
+
 // Public returns the key that grants are wrapped to.
 func (i Identity) Public() [32]byte { return [32]byte(i.key.PublicKey().Bytes()) }
 

@@ -1,7 +1,5 @@
 #!/bin/bash
-# A home is copied, and the original is forked. One exchange of notes should say "forked" with no server, but says "unproven".
-# See journal/a-fork-was-only-unproven.md. copied-home-fork-is-only-unproven demands what does hold.
-# Open bug: expected to fail.
+# A home is copied, the original is forked, and the copy ends its pins. One exchange of notes must say "forked" with no server.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --hostile >/dev/null 2>&1 || exit 2
 echo old | as alice put - /f || exit 2

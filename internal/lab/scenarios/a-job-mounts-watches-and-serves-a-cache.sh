@@ -7,7 +7,7 @@ job() { local name=$1; shift; FORKGUARD_TOKEN=$token "$FG" --home $T/home-$name 
 declare -A PID
 stay() { FORKGUARD_TOKEN=$token "$FG" --home $T/home-$1 "$@" >$T/$1.log 2>&1 & PID[$1]=$!; PIDS="$PIDS $!"; }
 "$FG" dev up $C --nodes 3 >/dev/null 2>&1 || exit 2
-as bob mkdir -p /build/out && as bob mkdir /build/source && as alice cache create /cache/tools --writers bob || exit 2
+keyed /build/out && as bob mkdir /build/source && as alice cache create /cache/tools --writers bob || exit 2
 echo old | as bob put - /build/out/old || exit 2
 token=$(as bob token create /build/out /cache/tools) || bug "no token"
 head -c 3M /dev/urandom >$T/large

@@ -6,7 +6,7 @@ job() { FORKGUARD_TOKEN=$token FORKGUARD_JOB=nightly "$FG" --home "$(mktemp -d $
 refuses() { local words=$1; shift; "$@" >$T/out 2>&1 && bug "this succeeds: $*"; grep -qF -- "$words" $T/out || bug "$* says: $(cat $T/out)"; }
 "$FG" dev up $C --nodes 3 >/dev/null 2>&1 || exit 2
 mkdir -p $T/tree/bin; echo built >$T/tree/bin/app
-as bob mkdir -p /build/out && as bob put $T/tree/bin/app /build/source || exit 2
+keyed /build/out && as bob put $T/tree/bin/app /build/source || exit 2
 
 token=$(as bob token create --name ci /build/out) || bug "a user cannot make a token"
 job put -r $T/tree /build/out/tree || bug "a job cannot save"

@@ -3,6 +3,7 @@
 # fails, as "ls" does. CONTROL=1 has honest servers. Needs the go command, and root for a network namespace.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -n bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
+keyed
 ip link set lo up || exit 2
 "$FG" dev up $C --nodes 1 --hostile --users alice,ci,watch1,watch2 >/dev/null 2>&1 || exit 2
 as alice cache create /cache/go --writers ci || exit 2

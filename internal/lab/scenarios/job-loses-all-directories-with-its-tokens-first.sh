@@ -2,6 +2,7 @@
 # A token is for two private directories. When its maker loses the first, his jobs still work in the second. CONTROL=1 names the
 # two directories in the other order.
 . "$(dirname "$0")/lib.bash"
+keyed
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 as alice group add release bob carol && as alice mkdir /keys && as alice mkdir /out || exit 2
 as alice rule set /keys --readers @release && as alice rule set /out --readers bob || exit 2

@@ -2,7 +2,7 @@
 # A job starts during a "rekey", and is paused for 16 s while it waits for its keys. It finds them when it wakes. CONTROL=1: the
 # job is not paused.
 . "$(dirname "$0")/lib.bash"
-"$FG" dev up $C >/dev/null 2>&1 && as alice mkdir /out || exit 2
+"$FG" dev up $C >/dev/null 2>&1 && keyed /out || exit 2
 token=$(as bob token create /out 2>$T/err) || { cat $T/err; exit 2; }
 as alice rekey >/dev/null 2>&1 & rekey=$!
 sleep .7

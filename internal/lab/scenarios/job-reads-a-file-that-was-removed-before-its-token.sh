@@ -4,7 +4,7 @@
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 epoch() { as bob log $1 | awk '{ print $1; exit }'; }
-as bob mkdir /out && echo hunter2 | as bob put - /out/password && at=$(epoch /out/password) || exit 2
+keyed /out && echo hunter2 | as bob put - /out/password && at=$(epoch /out/password) || exit 2
 as bob rm /out/password && as bob ls /out && as carol ls /out || exit 2
 TOKEN=$(as bob token create --read-only /out) && echo built | as bob put - /out/later || exit 2
 [ -n "$CONTROL" ] && at=$(epoch /out/later)

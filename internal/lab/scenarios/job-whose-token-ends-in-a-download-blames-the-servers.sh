@@ -5,7 +5,7 @@
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 head -c 80M /dev/urandom >$T/big
-as alice mkdir /out && as alice put $T/big /out/big || exit 2
+keyed /out && as alice put $T/big /out/big || exit 2
 WHY=${WHY:-expiry}; [ -n "$CONTROL" ] && WHY=none
 ttl=1h; [ $WHY = expiry ] && ttl=4s
 TOKEN=$(as bob token create --ttl $ttl /out) || exit 2

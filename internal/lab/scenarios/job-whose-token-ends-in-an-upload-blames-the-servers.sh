@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job whose token is revoked during an upload must be told so, and not blame the servers. CONTROL=1 leaves the trigger out.
 . "$(dirname "$0")/lib.bash"
-"$FG" dev up $C >/dev/null 2>&1 && as alice mkdir /out && token=$(as alice token create /out 2>/dev/null) || exit 2
+"$FG" dev up $C >/dev/null 2>&1 && keyed /out && token=$(as alice token create /out 2>/dev/null) || exit 2
 revoke() { as alice token revoke $(as alice token list | cut -d' ' -f1) >&2 || touch $T/failed; }
 [ "$CONTROL" = 1 ] && revoke
 { head -c 20M /dev/urandom; [ "$CONTROL" = 1 ] || { revoke; sleep 2; }; head -c 60M /dev/urandom; } |

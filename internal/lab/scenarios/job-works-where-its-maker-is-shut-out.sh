@@ -2,6 +2,7 @@
 # /team is for a group, and /team/out has readers of its own. Once Bob is out of the group, the jobs of his token for /team/out
 # can neither read nor write there, as he cannot. CONTROL=1 takes him out of the readers of /team/out too.
 . "$(dirname "$0")/lib.bash"
+keyed
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 inner=everyone; [ -n "$CONTROL" ] && inner=@team
 as alice group add team alice bob carol && as alice mkdir /team && as alice rule set /team --readers @team || exit 2

@@ -2,7 +2,7 @@
 # An administrator's "revoke" is killed after the revocation has been saved. Her next command gives the tokens their new keys, and
 # their jobs go on. CONTROL=1: the command is not killed.
 . "$(dirname "$0")/lib.bash"
-"$FG" dev up $C --users alice,bob,carol,dave >/dev/null 2>&1 && as alice mkdir /out || exit 2
+"$FG" dev up $C --users alice,bob,carol,dave >/dev/null 2>&1 && keyed /out || exit 2
 token=$(as bob token create /out 2>$T/err) || { cat $T/err; exit 2; }
 job() { echo built | FORKGUARD_TOKEN=$token "$FG" --home $T/job$1 put - /out/f; }
 job 1 && as dave ls / >/dev/null || exit 2

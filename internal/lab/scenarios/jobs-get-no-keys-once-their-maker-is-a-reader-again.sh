@@ -2,6 +2,7 @@
 # Bob makes a token for a private directory, is taken out of its readers' group, and is put back. His jobs work there again, as he
 # does. CONTROL=1 changes the keys with rekey instead.
 . "$(dirname "$0")/lib.bash"
+keyed
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 job() { local h=$1; shift; FORKGUARD_TOKEN=$TOK "$FG" --timeout 15s --home $T/$h "$@"; }
 as alice mkdir /p && as alice group add g alice bob && as alice rule set /p --readers @g && echo one | as alice put - /p/f || exit 2

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 FLAGS=${FLAGS:---stale 10s --writeback}; [ -n "$CONTROL" ] && FLAGS=--writeback
-as bob mkdir /out && echo hello | as bob put - /out/f && TOKEN=$(as bob token create /out) || exit 2
+keyed /out && echo hello | as bob put - /out/f && TOKEN=$(as bob token create /out) || exit 2
 as alice snapshot add now >/dev/null || exit 2
 FORKGUARD_TOKEN=$TOKEN mount_as job $FLAGS
 [ "$(cat $T/job/out/f 2>$T/err)" = hello ] && exit 0

@@ -7,7 +7,7 @@ ip link set lo up || exit 2
 soon() { local end=$((SECONDS + 60)); until "$@"; do [ $SECONDS -lt $end ] || return 1; sleep .1; done; }
 up() { "$FG" dev up $C "$@" >/dev/null 2>&1; }
 job() { FORKGUARD_TOKEN=$token "$FG" --home "$(mktemp -dp $T)" "$@"; }
-up --nodes 1 --users alice,watch && as alice mkdir /out && as alice listener add watch 127.0.0.1:7070 || exit 2
+up --nodes 1 --users alice,watch && keyed /out && as alice listener add watch 127.0.0.1:7070 || exit 2
 token=$(as alice token create --unattended /out) && "$FG" dev down $C && cp -a $C/nodes $T/second && up || exit 2
 "$FG" --home $C/users/watch listen 127.0.0.1:7070 2>$T/watch.log & listener=$!; PIDS="$PIDS $!"; disown
 soon grep -q 'swapping notes' $T/watch.log || exit 2

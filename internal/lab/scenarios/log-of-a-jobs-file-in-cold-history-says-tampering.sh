@@ -4,7 +4,7 @@
 . "$(dirname "$0")/lib.bash"
 export FORKGUARD_DEV_WARM_HISTORY=${WARM:-1s}
 go build -o $T/traffic "$(dirname "$0")/programs/traffic/main.go" || exit 2
-"$FG" dev up $C >/dev/null 2>&1 && as alice mkdir /out || exit 2
+"$FG" dev up $C >/dev/null 2>&1 && keyed /out || exit 2
 token=$(as bob token create /out 2>$T/err) || { cat $T/err; exit 2; }
 job() { if [ -n "$CONTROL" ]; then as bob "$@"; else FORKGUARD_TOKEN=$token "$FG" --home $T/job "$@"; fi; }
 job mkdir /out/dir && echo mine | as alice put - /out/dir/mine || exit 2

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 n=48; [ -n "$CONTROL" ] && n=47
-as alice mkdir /build || exit 2
+keyed /build || exit 2
 for i in $(seq $n); do
   as alice mkdir /build/team$i && as alice rule set /build/team$i --readers everyone >/dev/null || exit 2
 done

@@ -2,6 +2,7 @@
 # Nobody confirms the history that a countersigned job's hits came from. A retry of the build in that home does not succeed on the
 # entries in the local folder. CONTROL=1 has two colleagues' devices connected. Needs the go command.
 . "$(dirname "$0")/lib.bash"
+keyed
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 as alice cache create /cache/go --writers bob || exit 2
 build() { (cd $T && GOFLAGS= GOTOOLCHAIN=local GOCACHE=$T/gocache GOCACHEPROG="$FG --home $1 cache go /cache/go" go build -v container/list); }

@@ -2,6 +2,7 @@
 # Nobody confirms what a countersigned job's "cache serve" was shown. When a signal stops it, it says so and exits with 3.
 # CONTROL=1 uses an unattended token, and must then end with 0.
 . "$(dirname "$0")/lib.bash"
+keyed
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 kind=--countersigned want=3; [ -n "$CONTROL" ] && kind=--unattended want=0
 as alice cache create /cache --writers bob && TOKEN=$(as bob token create $kind /cache) || exit 2

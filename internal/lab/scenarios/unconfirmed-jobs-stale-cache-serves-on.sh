@@ -1,6 +1,7 @@
 #!/bin/bash
 # Nobody countersigns a job's "cache serve --stale". It serves no more hits once that is overdue. CONTROL=1 leaves out --stale.
 . "$(dirname "$0")/lib.bash"
+keyed
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && as alice cache create /cache --writers bob || exit 2
 echo hello | as bob put - /cache/cache-entries/key && token=$(as bob token create --countersigned /cache 2>/dev/null) || exit 2
 stale=10m; [ "$CONTROL" = 1 ] && stale=0

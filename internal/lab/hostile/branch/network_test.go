@@ -280,7 +280,7 @@ type prier struct {
 
 func (p *prier) HeadNote() string                                { return p.note }
 func (p *prier) Enrolled(context.Context, format.PublicKey) bool { return p.isColleague }
-func (*prier) ShowsFork(string) bool                             { return true }
+func (p *prier) Rebut(string) string                             { return p.note }
 
 // wantOnlyHead has the holder of a key show a note to a listener, which must give away no more than its head and charter, and raise no alarm.
 func (w *world) wantOnlyHead(listener string, key format.PrivateKey, note string) (head string) {

@@ -20,16 +20,36 @@ import (
 // buildLanes is how many builds one worker runs at once.
 const buildLanes = 3
 
-// hireBuilders adds a worker for each kind of token. Both cover all boards but the last of the registers.
-func (c *conductor) hireBuilders() {
-	dirs := []string{keptDir, path.Dir(lockFile)}
+// buildDirs cover all boards but the last of the registers.
+func buildDirs() []string {
+	dirs := []string{keptDir, path.Dir(lockFile), path.Dir(privateBoard.name)}
 	for _, b := range allBoards {
-		if b.name != uncoveredBoard().name {
+		if b.name != uncoveredBoard().name && b.name != privateBoard.name {
 			dirs = append(dirs, b.name)
 		}
 	}
+	return dirs
+}
+
+// giveOwnKeys sees to it that some directories have rules with readers, as tokens need by default.
+func giveOwnKeys(rules map[string]client.Rule, dirs []string) {
+	everyone := []string{"everyone"}
+	for _, dir := range dirs {
+		rule, hasRule := rules[dir]
+		if !hasRule {
+			rule = client.Rule{Path: dir, Writers: everyone}
+		}
+		if rule.Readers == nil {
+			rule.Readers = everyone
+		}
+		rules[dir] = rule
+	}
+}
+
+// hireBuilders adds a worker for each kind of token.
+func (c *conductor) hireBuilders() {
 	for _, kind := range []string{"countersigned", "unattended"} {
-		made := c.as("bob", "", append([]string{"token", "create", "--shared-keys", "--ttl", "7d", "--" + kind}, dirs...)...)
+		made := c.as("bob", "", append([]string{"token", "create", "--ttl", "7d", "--" + kind}, buildDirs()...)...)
 		check(made.err())
 		w := &worker{name: kind, job: Job{Role: Builder, Token: strings.TrimSpace(made.out), Address: c.network.addWorker(len(c.workers))}}
 		c.workers = append(c.workers, w)

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -198,8 +199,17 @@ func (c *conductor) furnish() {
 		}
 		group := []string{"@" + insiders}
 		check(admin.AddToGroup(ctx, insiders, "admin", "alice", "bob", "carol", "no-vouches", "twin", "commands"))
-		check(admin.SetRule(ctx, client.Rule{Path: private, Writers: group, Readers: group}))
-		check(admin.SetRule(ctx, client.Rule{Path: protectedBoard.name, Writers: group, Protected: true}))
+		rules := map[string]client.Rule{
+			private:             {Path: private, Writers: group, Readers: group},
+			protectedBoard.name: {Path: protectedBoard.name, Writers: group, Protected: true},
+		}
+		if c.profile.builders {
+			giveOwnKeys(rules, buildDirs())
+		}
+		for _, dir := range slices.Sorted(maps.Keys(rules)) {
+			mkdirAll(dir)
+			check(admin.SetRule(ctx, rules[dir]))
+		}
 		for _, b := range allBoards {
 			for _, dir := range b.dirs() {
 				mkdirAll(dir)
