@@ -38,6 +38,9 @@ func start(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob user) {
 
 // startAlone is start for a test that fails if it is slow, as when a lock is not renewed in time. No other test takes its CPU.
 func startAlone(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob user) {
+	if runsAsJobs(t) {
+		return startJobs(t, nodes)
+	}
 	cluster = inproc.Start(t, nodes)
 	return cluster, as(t, cluster, "alice"), as(t, cluster, "bob")
 }

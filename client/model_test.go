@@ -103,14 +103,18 @@ func randomPath(r *rand.Rand) (p string) {
 
 // randomChange makes a change in m, and returns the same for the client.
 func randomChange(r *rand.Rand, u user, m model) (client.Change, error) {
-	switch p := randomPath(r); r.IntN(10) {
+	return randomChangeIn("", r, u, m)
+}
+
+func randomChangeIn(dir string, r *rand.Rand, u user, m model) (client.Change, error) {
+	switch p := dir + randomPath(r); r.IntN(10) {
 	case 0, 1, 2:
 		text := strings.Repeat(fmt.Sprint(r.Int()), 1+r.IntN(2)*r.IntN(5000))
 		return u.file(p, text), m.put(p, text)
 	case 3, 4, 5:
 		return client.Mkdir(p, none), m.put(p, isDir)
 	case 6, 7:
-		to := randomPath(r)
+		to := dir + randomPath(r)
 		return client.Rename(p, to), m.rename(p, to)
 	case 8:
 		return client.Remove(p), m.remove(p, false)

@@ -48,6 +48,12 @@ func (g *gossiper) ProveReceipt(ctx context.Context, r *format.Receipt) error {
 	return g.client.device.ProveReceipt(ctx, r)
 }
 
+func (g *gossiper) Unproved() ([]format.Receipt, error) { return g.client.keys.home.Unproved() }
+
+func (g *gossiper) SetUnproved(receipts []format.Receipt) error {
+	return g.client.keys.home.SetUnproved(receipts)
+}
+
 func (g *gossiper) Warn(err error) { g.client.log.Warn("cannot look for forks", "error", err) }
 
 func (g *gossiper) Refresh(ctx context.Context) error { return g.client.device.Refresh(ctx) }

@@ -251,8 +251,9 @@ func (c *Client) removeEndedTokens(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	now := c.device.EarliestNow()
 	isFull := len(grants) == format.MaxTokens
-	ended := slices.DeleteFunc(grants, func(t format.TokenGrant) bool { return c.tokenWorks(p, &t) })
+	ended := slices.DeleteFunc(grants, func(t format.TokenGrant) bool { return tokenWorks(p, &t, now) })
 	if isFull && len(ended) == 0 {
 		return errTooManyTokens
 	}
@@ -312,14 +313,15 @@ func (c *Client) Tokens(ctx context.Context, user string) ([]TokenInfo, error) {
 // tokensPerPage keeps a read of usersPerRead full pages within the cost that one may have.
 const tokensPerPage = 128
 
-// workingTokens returns those of some users, and the policy under which they work.
+// workingTokens returns those of some users, and the policy under which they work. It goes by this device's clock or its node's, whichever is earlier.
 func (c *Client) workingTokens(ctx context.Context, users []format.User) (grants []format.TokenGrant, p *state.Policy, err error) {
 	grants, p, err = c.listedTokens(ctx, users)
-	return slices.DeleteFunc(grants, func(t format.TokenGrant) bool { return !c.tokenWorks(p, &t) }), p, err
+	now := c.device.EarliestNow()
+	return slices.DeleteFunc(grants, func(t format.TokenGrant) bool { return !tokenWorks(p, &t, now) }), p, err
 }
 
-func (c *Client) tokenWorks(p *state.Policy, t *format.TokenGrant) bool {
-	return p.CheckToken(t, uint64(c.device.Now().Unix())) == nil && p.SignedByMaker(t)
+func tokenWorks(p *state.Policy, t *format.TokenGrant, now time.Time) bool {
+	return p.CheckToken(t, uint64(max(now.Unix(), 0))) == nil && p.SignedByMaker(t)
 }
 
 // listedTokens is workingTokens with those that have ended, and that the registry still holds.

@@ -22,6 +22,8 @@ const (
 	// tokenKeysPatience is how long a job waits for that, and tokenKeysPause how often it looks.
 	tokenKeysPatience = 15 * time.Second
 	tokenKeysPause    = 250 * time.Millisecond
+	// tolerableSkew is how much of its life a token may lose to an administrator's fast clock, with no error.
+	tolerableSkew = time.Minute
 	// usersPerRead keeps a read of their tokens within what a node takes.
 	usersPerRead = 32
 	// keyedPerRead does the same for the keys of tokens.
@@ -150,9 +152,16 @@ func (c *Client) rekeyTokens(ctx context.Context) error {
 	if err != nil || !c.device.HasHadTokens() || !isAdministrator(p, c.key.Public()) {
 		return err
 	}
+	var disputed error
 	for users := range slices.Chunk(p.Users, usersPerRead) {
 		grants, p, err := c.workingTokens(ctx, users)
-		for part := range slices.Chunk(grants, keyedPerRead) {
+		// Only this device's clock may give a token keys, or servers could have an expired one given them.
+		now, earliest := c.device.Now(), c.device.EarliestNow()
+		unexpired := slices.DeleteFunc(grants, func(t format.TokenGrant) bool { return t.Expires <= uint64(now.Unix()) })
+		if ahead := now.Sub(earliest); len(unexpired) < len(grants) && ahead > tolerableSkew {
+			disputed = because(ErrClock, "this device's clock is %v ahead of the servers', so it gives no keys to tokens that they still take: set it right", ahead.Round(time.Second))
+		}
+		for part := range slices.Chunk(unexpired, keyedPerRead) {
 			if err == nil {
 				err = c.sendTokenKeys(ctx, p, part)
 			}
@@ -161,7 +170,7 @@ func (c *Client) rekeyTokens(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return disputed
 }
 
 func keysQuery(p *state.Policy, t *format.TokenGrant) format.Query {

@@ -62,6 +62,8 @@ With more than 64 devices, ordinary work raises both counts, and such a fork sta
 
 ## What is left: copies of a home
 
+Since this was written, [trails](an-unattended-jobs-note.md) prove such forks within their reach. What follows holds beyond it.
+
 Two copies share a counter. If one is forked and the other then signs as many structures on the main branch, a colleague's vector covers the forked copy's.
 The verdict is "unproven", and the colleague finishes nothing until a server answers, which raises the alarm. `copied-home-fork-is-only-unproven` demands that.
 There the original is the one that is forked, and it cannot know that it has a copy.

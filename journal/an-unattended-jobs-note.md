@@ -1,20 +1,59 @@
-# An unattended job's note need not prove its fork
+# An unattended job's note, or a copied home's, did not prove its fork
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: open. Fixed within a trail's reach; beyond it, no affordable fix exists.
 
-**Found by** a review of the manual against the promise of one exchange. With no server, a colleague whose history has gone on is told "unproven". She then finishes nothing until a server answers, which raises her alarm.
+**Found by** a review of the manual against the promise of one exchange. With no server, a colleague whose history had gone on by a few epochs was told "unproven".
+So was she for an honest note in a team of over 64 devices, once its pin had ended.
 
-**Cause.** Nothing in her window is about that job, since [jobs have no pins](countersigning-jobs.md).
+**Cause.** She had forgotten what her history was at the size of that note. [Jobs have no pins](countersigning-jobs.md), and a copy of a home ends the original's.
 
-**Why it stays.** No code was written for this. [The argument for copied homes](a-fork-was-only-unproven.md) carries over, since the jobs of a token are copies that hear nothing of each other.
-Take one world in which the job works honestly and ends, and one in which the servers give it a branch while another job does as much on hers. Its note is alike in both. If she has jumped over those epochs, all that she holds differs only in hashes.
-To tell the two apart for any of k jobs she needs some bits about each, and the servers choose k by waiting.
+## What was built
+
+A **trail**: each device keeps the hash of every epoch that it passes, and accepts no jump without those that it has missed, up to a reach.
+Whoever has the longer history then computes her root at the other's size. That needs no pin, counter or voucher, so it judges jobs, killed jobs, copies and cloned processes alike.
+The evidence is the `Split` that a server's proof would have given.
+
+- The side with the shorter history needs that proof too. A note has the last 64 epochs, and an answer has the way from the other's head: in the same exchange over the network, and in any note after `compare`.
+  That also serves a note which leaves out a window of over 60,000 pins.
+- The trail is in two files beside the journal, and is not synced. It is believed only if it hashes to the device's head, so damage can give "unproven" and nothing else.
+- The hashes come in the reply. Servers could simply refuse a later call for them.
+- Jobs get none that they have missed: a hundred that start each second would be sent up to 50 MB a second.
+
+## What it costs
+
+`go test ./internal/core/verify -run - -bench LongestTrail`, one run on four cores of a shared machine. The time is for making, coding and checking one reply.
+
+| a device that has missed 16,384 epochs | bytes | ms |
+| --- | ---: | ---: |
+| with no hashes, as before | 881 | 0.3 |
+| with them | 525,139 | 8.2 |
+
+So a missed epoch costs 32 bytes and 0.5 µs. A device at work was sent as much before. Each reply adds one write with no sync, a home grows by up to 9 MB, and a note by about 3 KB.
+
+## Why the reach has a bound
+
+A cluster under load makes [470 epochs a second](pacing.md). From the figures above, a trail with no bound would cost each device:
+
+| absence | epochs | before its first answer |
+| --- | ---: | --- |
+| 2 s | 940 | 30 KB, which the brief rules out for a small write |
+| an hour | 1.7 million | 54 MB, 0.8 s of CPU |
+| a day | 41 million | 1.3 GB, 20 s of CPU; and as much disk each day, for ever |
+
+No cleverer encoding helps. [To judge any of k heads](a-fork-was-only-unproven.md#what-is-left-copies-of-a-home) she must hold some bits about each, and the servers choose k.
+So the reach is 2^20 divided by the number of devices, and at most 16,384. Among 4,000 that is 8 KB.
+**Servers that know this can still get "unproven"**, by adding that many empty epochs while she is away, or 260,000 while she is connected. At the peak a large team passes both by itself, in half a second and in nine minutes.
+She then finishes nothing until a server answers, which raises her alarm.
+
+These were weighed, and not built:
 
 | way | why not |
 | --- | --- |
-| A pin for each job, for ever. | It works, at 36 bytes a job in every device's tally and note. At 100 jobs a second a note loses its window in ten minutes, and with it the proof for all devices. |
+| A pin for each job, for ever. | 36 bytes a job on every device, so 300 MB a day at 100 jobs a second. It does nothing for copies. |
 | Pins that end, or numbers that are used again. | The model refutes both. |
-| Counters in the vector, which jobs share. | That was the trial for copies. Later jobs cover the mark. |
-| The job waits for somebody who stays. | That is a countersigned token, which is the default once two listeners are named. |
+| Everybody keeps every 1,024th root for ever, and a job waits for the next. | A quiet cluster must make 512 empty epochs for each job's command, which every later job replays. It does nothing for copies or killed jobs. |
+| Short fingerprints in place of hashes. | She cannot check them against her head, so servers would send those of the job's branch. |
+| The job waits for somebody who stays. | That is a countersigned token, the default once two listeners are named. |
 
-**Test.** `an-unattended-jobs-note-does-not-prove-its-fork` and `a-copied-homes-note-does-not-prove-its-fork` are expected to fail.
+**Tests.** `an-unattended-jobs-note-does-not-prove-its-fork`, `a-copied-homes-note-does-not-prove-its-fork`, and `trail_test.go` in `verify` and `device`.
+Expected to fail: `TestServersCannotHideAJobsForkBehindEmptyEpochs`, `TestAnHonestNoteIsConsistentBeyondTheTrail`, `TestANoteWithNoWindowShowsAForkBeyondItsTrail`.

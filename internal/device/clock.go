@@ -17,7 +17,7 @@ var ErrClock = errors.New("this device's clock is wrong, or was")
 const notableSkew = time.Hour
 
 // clocks is what a device knows of its node's calendar. Nothing proves that, so
-// it never makes an answer acceptable. It only decides how a refusal is worded.
+// it never makes an answer acceptable.
 type clocks struct {
 	nodeDate   time.Time // in the last reply, or zero
 	warnedSkew bool
@@ -34,6 +34,18 @@ func (se *session) observeNodeDate(millis uint64, now time.Time) {
 		se.config.Logger.Warn("this device's clock and a node's disagree, so one of them is wrong",
 			"here", formatDate(now), "there", formatDate(se.nodeDate))
 	}
+}
+
+// EarliestNow returns the device's time, or that of its node's last reply if that is earlier. It is for
+// what must not be given up too soon. Nothing may be granted by it, since servers choose it.
+func (d *Device) EarliestNow() time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now, nodes := d.config.Clock(), d.session.nodeDate
+	if nodes.IsZero() || now.Before(nodes) {
+		return now
+	}
+	return nodes
 }
 
 func formatDate(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }

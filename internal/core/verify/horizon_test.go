@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 var noon = time.Unix(1_800_000_000, 0)
@@ -184,5 +185,18 @@ func TestASightingThatAnEarlierLayoutFlaggedIsStillDisputed(t *testing.T) {
 	const count, time0, epoch, flag = 1, 0, 5, 1
 	if err := codec.Decode([]byte{count, time0, epoch, flag}, &s); err != nil || !s.Disputed(time.Hour, time.Unix(0, 0)) {
 		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
+// See journal/a-backdated-horizon.md.
+func TestANewcomerRefusesABackdatedHorizon(t *testing.T) {
+	openbug.Expect(t)
+	s, _ := aged(t)
+	newcomer := team.Client(mallory)
+	newcomer.Now = noon.Add(time.Hour) // which is when this history was made
+	jump := s.Answer(newcomer, s.Vouched(3), 0, nil)
+	jump.Attestations = s.marks(bob, oscar)
+	if _, err := newcomer.Accept(jump); err == nil {
+		openbug.Shown(t, "two users' false dates have put new epochs out of an audit's reach")
 	}
 }

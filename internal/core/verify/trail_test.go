@@ -170,3 +170,30 @@ func BenchmarkLongestTrail(b *testing.B) {
 		s.pad(1)
 	}
 }
+
+// honestAfter returns what Alice makes of Bob's unsealed note, once his pin has ended and she has jumped over some epochs.
+func honestAfter(t *testing.T, epochs int) verify.Verdict {
+	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	s.pad(3)
+	s.read(b, stat("f"))
+	note := b.Note(fs)
+	s.countersign(b)
+	s.pad(epochs)
+	op := ask(a, stat(""))
+	s.Ticket(op)
+	s.follow(a, s.jump(a, op))
+	return fx.Must(compare(a, note))
+}
+
+func TestATrailJoinsAnHonestNoteWhosePinHasEnded(t *testing.T) {
+	if verdict := honestAfter(t, 500); verdict != verify.Consistent {
+		t.Error(verdict)
+	}
+}
+
+func TestAnHonestNoteIsConsistentBeyondTheTrail(t *testing.T) {
+	openbug.Expect(t)
+	if honestAfter(t, int(proof.TrailReach(0))) == verify.Unproven {
+		openbug.Shown(t, "an honest note whose pin has ended needs a server")
+	}
+}

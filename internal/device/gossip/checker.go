@@ -31,8 +31,8 @@ const (
 )
 
 // A checker is a listener's part in reports. Each receipt that it takes ends in proof, an alarm, a floor or a warning, unless
-// the process ends first. It drops none to make room, but says that it is behind, and the caller turns to another.
-// It knows nothing of callers, so jobs and strangers cost it the same, and nothing is written for either.
+// the process is killed within seconds. It drops none to make room, but says that it is behind, and the caller turns to another.
+// It knows nothing of callers, so jobs and strangers cost it the same.
 type checker struct {
 	device   Placer
 	wake     chan struct{}
@@ -58,6 +58,8 @@ func newChecker(device Placer) *checker {
 func (c *checker) start(ctx context.Context, addr net.Addr) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
+	kept := c.takeKept()
+	running.Go(func() { c.keepWaiting(ctx, kept) })
 	running.Go(func() { c.run(ctx) })
 	running.Go(func() { c.traceUnplaced(ctx) })
 	if tcp, ok := addr.(*net.TCPAddr); ok {
@@ -127,13 +129,17 @@ func (c *checker) wakeUp() {
 	}
 }
 
+// isLate reports whether the servers keep it waiting. The mutex is held.
+func (c *checker) isLate() bool {
+	return len(c.waiting) > 0 && time.Since(c.waitingSince) > behindAfter
+}
+
 func (c *checker) answerTo(r *format.Receipt) *answer {
 	a := &answer{Placement: c.take(r), Own: c.device.Receipt()}
 	hasAlarm := c.device.Alarmed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	isLate := len(c.waiting) > 0 && time.Since(c.waitingSince) > behindAfter
-	a.Behind = hasAlarm || isLate || len(c.waiting) == maxWaiting
+	a.Behind = hasAlarm || c.isLate() || len(c.waiting) == maxWaiting
 	if hasAlarm {
 		// Its own receipt may be from before the fork. And a victim's would stop colleagues, and tell nobody anything new.
 		a.PassedOn = c.largest

@@ -61,6 +61,9 @@ type Placer interface {
 	PolicyNews() <-chan struct{}
 	// LearnPolicy makes a read if a node says that the policy has changed, but asks at most once a second.
 	LearnPolicy(context.Context)
+	// Unproved returns what SetUnproved was last given, in any process.
+	Unproved() ([]format.Receipt, error)
+	SetUnproved([]format.Receipt) error
 	Warn(error)
 	// WarnOfFork tells somebody of a receipt that shows a fork or a restore.
 	WarnOfFork(*format.Receipt, error)

@@ -1,0 +1,22 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
+	cluster, alice, bob, _ := startForJobs(t, 1)
+	token := bob.token(client.TokenSpec{})
+	cluster.SetUserClock("alice", 2*time.Hour)
+	if listed := must(alice.Tokens(alice.ctx, "bob")); len(listed) != 2 {
+		t.Errorf("%d of two working tokens are listed", len(listed))
+	}
+	alice.is(alice.ReplaceKeys(alice.ctx), client.ErrClock)
+	cluster.SetUserClock("alice", 0)
+	alice.ok(alice.FinishKeyChange(alice.ctx))
+	job := bob.job(token)
+	job.apply(job.file("/build/out/f", "built"))
+}
