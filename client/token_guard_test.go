@@ -82,9 +82,10 @@ func (j rawJob) says(got, want string) {
 }
 
 func TestNodesShowAJobNoOtherPathAndNoEarlierEpoch(t *testing.T) {
-	_, alice, bob, _ := startForJobs(t, 1)
+	_, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/build", none), client.Mkdir("/build/out", none), alice.file("/build/source", "secret"))
 	alice.apply(alice.file("/build/out/old", "old"), alice.file("/build/out/moved", "moved"), alice.file("/build/beside", "secret"))
-	j := bob.rawJob(bob.token(client.TokenSpec{}))
+	j := bob.rawJob(bob.token(client.TokenSpec{SharedKeys: true}))
 	tags := func(path string) format.Path { return fx.Must(alice.TagsOf(alice.ctx, path)) }
 	moved := alice.stat("/build/out/moved")
 	alice.apply(client.Rename("/build/out/moved", "/build/moved"))

@@ -20,9 +20,7 @@ func (u user) mkzone(dir string, readers ...string) {
 
 func (u user) confinedToken(dirs ...string) string {
 	u.t.Helper()
-	token, _, err := u.CreateToken(u.ctx, client.TokenSpec{Dirs: dirs, TTL: time.Hour})
-	u.ok(err)
-	return token
+	return u.token(client.TokenSpec{Dirs: dirs})
 }
 
 func TestATokenGetsNoKeyThatOpensMoreThanItsDirectories(t *testing.T) {

@@ -232,7 +232,7 @@ func TestAJobsLockKeepsAnotherJobOut(t *testing.T) {
 
 func TestAJobReadsAProtectedDirectoryAndCannotWriteThere(t *testing.T) {
 	_, alice, bob, token := startForJobs(t, 1)
-	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/build/out", Writers: []string{"bob"}, Protected: true}))
+	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/build/out", Readers: everybody, Writers: []string{"bob"}, Protected: true}))
 	bob.apply(bob.file("/build/out/release", "signed"))
 	job := bob.job(token)
 	job.reads("/build/out/release", "signed")
