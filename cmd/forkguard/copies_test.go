@@ -9,7 +9,8 @@ func TestCopiedHomesAndNotesWithNoServer(t *testing.T) {
 		forkguard dev attack c fork bob; echo new | alice put - /f; bob cat /f; bob note >bob.note; forkguard dev attack c --stop
 		for i in 1 2 3; do forkguard --home twin cat /f; done; forkguard --home twin note >twin.note
 		carol cat /f; carol note >carol.note; alice cat /f; alice note >alice.note; forkguard dev down c`)
-	s.exits(5, "bob compare alice.note")
+	s.exits(4, "bob compare alice.note")
 	s.prints("alice compare carol.note; alice compare twin.note; carol compare alice.note", "consistent\nconsistent\nconsistent\n")
-	s.exits(5, "alice compare bob.note", "copied")
+	s.exits(5, "cp -a c/users/alice forgetful; rm forgetful/state/trail; forkguard --home forgetful compare bob.note", "copied")
+	s.exits(4, "alice compare bob.note")
 }
