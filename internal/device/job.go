@@ -20,7 +20,7 @@ import (
 var (
 	ErrOutsideToken  = fmt.Errorf("%w: the token does not cover that", fs.ErrPermission)
 	ErrReadOnlyToken = fmt.Errorf("%w: the token is read-only", fs.ErrPermission)
-	errNoToken = fmt.Errorf("%w: a job's folder does not hold its token, so give that again, with the home that the folder is in", fs.ErrPermission)
+	errNoToken       = fmt.Errorf("%w: a job's folder does not hold its token, so give that again, with the home that the folder is in", fs.ErrPermission)
 	// These two mean that a job must not report success. Each is also an ErrNoAnswer.
 	ErrNotCountersigned error = unconfirmed("too few colleagues' devices have confirmed the history that this job was shown: either too few are connected, or the servers have forked it")
 	ErrNotSealed        error = unconfirmed("the servers have not acknowledged this job's last seal, so it cannot report success")
