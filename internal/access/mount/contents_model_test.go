@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -54,13 +55,14 @@ const (
 
 type contentsModel struct {
 	*testing.T
-	random      *rand.Rand
-	observer    *client.Client
-	setWriters  func(...string)
-	roots       [2]string
-	dir         string
-	hasRefusals bool
-	isRefusing  bool
+	random        *rand.Rand
+	observer      *client.Client
+	setWriters    func(...string)
+	roots         [2]string
+	dir           string
+	hasRefusals   bool
+	isRefusing    bool
+	hasConflicted bool // an edit of the table has failed for the other machine's, and later calls may hear of that
 
 	steps       []string
 	tokens      int
@@ -81,6 +83,9 @@ type modelDescriptor struct {
 	file    *modelFile
 	appends bool
 	pending []string // its appends since it last heard of an outcome
+	// hasEdits is set if it has written under no lock since it was last synced, and
+	// hasRival if the other machine has had such a write unsaved while this one was open.
+	hasEdits, hasRival bool
 }
 
 func (m *contentsModel) run(steps int) {
@@ -96,11 +101,21 @@ func (m *contentsModel) run(steps int) {
 	write(m.T, m.anywhere("report"), first)
 	for range steps {
 		m.step()
+		m.noteRivals()
 		m.checkSaved()
 	}
 	for len(m.descriptors) > 0 {
 		m.close(m.descriptors[0])
 		m.checkSaved()
+	}
+}
+
+func (m *contentsModel) noteRivals() {
+	for _, d := range m.descriptors {
+		isRival := func(other *modelDescriptor) bool {
+			return other.hasEdits && path.Dir(other.Name()) != path.Dir(d.Name())
+		}
+		d.hasRival = d.hasRival || slices.ContainsFunc(m.descriptors, isRival)
 	}
 }
 
@@ -120,12 +135,16 @@ func (m *contentsModel) failf(format string, args ...any) {
 	m.Fatalf("%s, after:\n%s", fmt.Sprintf(format, args...), steps)
 }
 
-// did records a call, and reports whether it has succeeded. With no refusals, only the log's rewrites can conflict.
+// did records a call, and reports whether it has succeeded. With no refusals, only the log's
+// rewrites can conflict, and two machines' edits under no lock: see "When another machine saves first" in docs/mount.md.
 func (m *contentsModel) did(file *modelFile, err error, what ...any) bool {
 	m.steps = append(m.steps, strings.TrimSpace(fmt.Sprintln(append(what, err)...)))
 	isRefusal := m.hasRefusals && errors.Is(err, unix.EACCES)
 	isLoss := (m.hasRefusals || file == &m.log) && (errors.Is(err, unix.EIO) || errors.Is(err, unix.ESTALE))
-	if err != nil && !isRefusal && !isLoss {
+	mayConflict := m.hasConflicted || slices.ContainsFunc(m.descriptors, func(d *modelDescriptor) bool { return d.hasEdits && d.hasRival })
+	isConflict := file == &m.table && mayConflict && errors.Is(err, unix.EIO)
+	m.hasConflicted = m.hasConflicted || isConflict
+	if err != nil && !isRefusal && !isLoss && !isConflict {
 		m.failf("a call has failed for no reason")
 	}
 	return err == nil
@@ -221,6 +240,7 @@ func (m *contentsModel) use(d *modelDescriptor) {
 			d.file.appends[token] = false
 		}
 	case d.file == &m.table && draw < 11:
+		d.hasEdits = true
 		m.writeSlot(d, m.random.IntN(freeSlots), m.token(), false)
 	case d.file == &m.table:
 		m.writeUnderLock(d)
@@ -247,6 +267,7 @@ func (m *contentsModel) hear(d *modelDescriptor, saved bool) {
 		}
 	}
 	d.pending = nil
+	d.hasEdits = d.hasEdits && !saved
 }
 
 func writeMapped(f *os.File, text string, offset int) error {

@@ -90,7 +90,7 @@ func (d *draft) keepsItsPlaces(newer *client.Info) bool {
 	if d.isRewrite() || d.previewOf != nil || d.mayBeAppends() || d.overwritesAppends(newer) {
 		return false
 	}
-	return !d.isCutOvertaken(newer) || d.cut.onlyLengthens()
+	return !d.truncated || newer.Tree == d.cut.of.Tree || d.isCutOvertaken(newer) && d.cut.onlyLengthens()
 }
 
 // mayFollowEdits reports whether n may move to a version that was edited under a lock. Its readers, if any, must expect that.
