@@ -94,6 +94,12 @@ func (h Change) with(attr Attr, mode uint16) Change {
 	return h
 }
 
+// At says when a change was made, if not when it is sent. The directories in which it adds or removes a name get that time.
+func (h Change) At(t time.Time) Change {
+	h.plain.At = nanoseconds(t)
+	return h
+}
+
 // atimeZero stands for the start of 1970, since an atime of 0 is one that was never set.
 const atimeZero = math.MinInt64
 

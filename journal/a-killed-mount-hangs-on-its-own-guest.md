@@ -13,3 +13,15 @@ A reviewer of the mount found this bug at commit 17496af.
 The way without root has not been run, as our machines keep `/dev/fuse` for root.
 A SIGKILL that also reaches the shell, as one for a whole control group does, can leave the hang too. So the shell's command line does not have the program's name, which `pkill -f` would match
 (`TestTheWatchdogDoesNotGoByTheProgramsName`).
+
+## What is still open
+
+Date: 2027-01-09. `killed-mount-hangs-without-its-watchdog` kills both processes, and is expected to fail. It stands in for a user who cannot abort, which we cannot run.
+
+Once a request has been read, its thread waits for the answer through SIGKILL, and all threads share the table that has `/dev/fuse`. These were weighed, and none was built:
+
+| option | |
+| --- | --- |
+| Linux 6.15's timeout for requests | It also aborts a live mount whose servers are away for that long. |
+| A second process that alone has `/dev/fuse` | Every request would pass through it. |
+| Guests do their own file I/O | The right fix. It is all of `transfer`. |

@@ -23,6 +23,9 @@ A `write` only goes into the draft, and does not wait: the kernel holds a page f
 [late](unlock-does-not-save-a-childs-file.md), as after any unlock. One that was begun after the lock had lapsed may start from the next holder's version, and yet rest on an older read.
 So it fails if another device has saved its file under a fence since the lock was asked for.
 
+**What failed.** With seed 5301 one `msync` still failed, as all mappings counted as the holder's. With seed 5311, 16 calls failed together: SQLite takes `EIO` on its WAL index for "busy",
+and asked again for 10.2 s before it let go. A holder that asks is not waiting for a worker, so the ten seconds now count from its last refusal, up to a minute in all.
+
 **Cost.** An unrelated worker hears of the loss ten seconds later. So does a stranger, if its waiting call holds something that the holder needs, such as the kernel's lock on a directory.
 
 **Why the rest stays.** Waiting for ever would hang every holder that has a worker, with no error to anybody. Commands such as `put` do not wait.

@@ -18,8 +18,13 @@ import (
 // returned cannot have relied on it. One that does wait for it never lets go, and then the call fails.
 // See journal/a-lost-lock-drops-a-bystanders-writes.md.
 
-// lostLockGrace is how long calls wait for one lost lock to be released, from when the first of them met it.
-const lostLockGrace = 10 * time.Second
+const (
+	// lostLockGrace is how long calls wait for a lost lock to be released, from when the first of them met it,
+	// or from when its holder was last refused a lock. SQLite keeps asking for ten seconds before it lets go.
+	lostLockGrace = 10 * time.Second
+	// longestGrace bounds that for a holder that never stops asking.
+	longestGrace = time.Minute
+)
 
 // isKin reports whether a process with some ancestors descends from one that has taken l, or has opened
 // its file for that, as a shell does. Processes that the mount cannot see all count as one. The caller holds mu.
@@ -64,7 +69,19 @@ func (l *fileLock) graceLeft() time.Duration {
 	if l.firstMet.IsZero() {
 		l.firstMet = time.Now()
 	}
-	return lostLockGrace - time.Since(l.firstMet)
+	silence := min(time.Since(l.firstMet), time.Since(l.lastRefused))
+	return min(lostLockGrace-silence, longestGrace-time.Since(l.firstMet))
+}
+
+// noteRefusal records that a process has asked for a lock that it has lost, and so is not waiting for a worker.
+func (f *fileSystem) noteRefusal(process uint32) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, l := range f.locks {
+		if l.pid == process {
+			l.lastRefused = time.Now()
+		}
+	}
 }
 
 // withoutAwaited leaves out the lost locks that a save would wait for. They need not refuse what only goes into a draft.
@@ -119,7 +136,11 @@ func (f *fileSystem) awaitLostLock(ctx context.Context, l *fileLock, isUnder loc
 	if isUnder(l) {
 		return false
 	}
-	grace, stop := context.WithTimeout(ctx, l.graceLeft())
-	defer stop()
-	return f.awaitLocks(grace, func() bool { return len(l.ranges) == 0 })
+	isReleased := func() bool { return len(l.ranges) == 0 }
+	for !isReleased() && l.graceLeft() > 0 && ctx.Err() == nil {
+		grace, stop := context.WithTimeout(ctx, l.graceLeft())
+		f.awaitLocks(grace, isReleased)
+		stop()
+	}
+	return isReleased()
 }

@@ -63,9 +63,9 @@ type fileLock struct {
 	// dropped has the nodes whose writes under it were given up, until an unlock has reported that.
 	dropped []*node
 	// outdated is set once it is lost, and its node is known not to show the newest version.
-	outdated bool
-	openers  []uint32  // the threads that have opened the handles through which it was taken
-	firstMet time.Time // see lostLockGrace
+	outdated              bool
+	openers               []uint32  // the threads that have opened the handles through which it was taken
+	firstMet, lastRefused time.Time // see lostLockGrace
 }
 
 // isExclusive reports whether some range of l is. The caller holds mu.
@@ -256,6 +256,9 @@ func (f *fileSystem) setLock(ctx context.Context, n *node, in *fuse.LkIn, waitin
 	err := errLostEarly
 	for err == errLostEarly {
 		err = f.addRange(ctx, n, in, waiting)
+	}
+	if errors.Is(err, client.ErrLockLost) {
+		f.noteRefusal(in.Lk.Pid)
 	}
 	return err
 }

@@ -49,6 +49,8 @@ func (q *queue) noteIDs(batch []*ticket) {
 type effect struct {
 	path string
 	info *client.Info
+	// isTouch is set for a directory whose times move, as one of its names changes.
+	isTouch bool
 }
 
 type overlaid struct {

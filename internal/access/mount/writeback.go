@@ -69,6 +69,9 @@ func (f *fileSystem) deferChange(ctx context.Context, t *ticket, check plan) boo
 	for _, lease := range t.leases {
 		t.changes[0] = t.changes[0].Under(client.Incidental(lease))
 	}
+	if last := effects[len(effects)-1]; last.isTouch {
+		t.changes[0] = t.changes[0].At(last.info.ChangeTime) // Programs are shown that from now on.
+	}
 	if f.queue.add(t, claim, effects, failures) {
 		return true
 	}
@@ -180,7 +183,7 @@ func (f *fileSystem) touching(ctx context.Context, subdirs int, effects ...effec
 		dir.ModTime = now
 		dir.ChangeTime = now
 		dir.Links = linkCount(&dir) + subdirs
-		effects = append(effects, effect{path: at, info: &dir})
+		effects = append(effects, effect{path: at, info: &dir, isTouch: true})
 	}
 	return effects
 }

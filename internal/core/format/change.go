@@ -59,12 +59,33 @@ type Change struct {
 	Attr    Attr
 	Ctime   int64 // with FieldCtime, in place of the update's time
 	Content Content
+	// At, unless 0, stands for the update's time in all that this change does.
+	At int64
+}
+
+// hasAt is added to the written condition of a change whose At follows.
+const hasAt Condition = 0x40
+
+func (h *Change) codeCondition(c *codec.Coder) {
+	written := h.If
+	if h.At != 0 {
+		written |= hasAt
+	}
+	codec.Uint(c, &written)
+	if c.Reading() {
+		h.If = written &^ hasAt
+	}
+	if written&hasAt != 0 {
+		if codec.Int(c, &h.At); h.At == 0 {
+			c.Fail("a change's time is 0")
+		}
+	}
 }
 
 func (h *Change) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Action)
 	h.Path.Code(c)
-	codec.Uint(c, &h.If)
+	h.codeCondition(c)
 	if h.Action >= actions || h.If >= conditions {
 		c.Fail("unknown change")
 	}

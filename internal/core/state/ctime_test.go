@@ -20,3 +20,16 @@ func TestAChangeCanBringItsOwnCtime(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeWithItsOwnTimeGivesThatToItsDirectory(t *testing.T) {
+	w := newWorld(t)
+	w.expect(format.OK, w.update(0, fx.Do(format.MakeDir, "a"), fx.Do(format.MakeDir, "b")))
+	timed := fx.Write("a/f", 1)
+	timed.At = 5
+	o := w.update(0, timed, fx.Write("b/f", 1))
+	o.Update.Time = 9
+	w.expect(format.OK, o)
+	if a, b := w.stat("a"), w.stat("b"); a.Mtime != 5 || a.Ctime != 5 || b.Mtime != 9 {
+		t.Errorf("the times are %d and %d, and the other directory's is %d", a.Mtime, a.Ctime, b.Mtime)
+	}
+}

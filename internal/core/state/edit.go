@@ -119,6 +119,10 @@ func (ed *editor) find(path format.Path) (*merkle.Node, format.Status) {
 }
 
 func (ed *editor) change(c *format.Change) format.Status {
+	if c.At != 0 {
+		defer func(ofUpdate int64) { ed.time = ofUpdate }(ed.time)
+		ed.time = c.At
+	}
 	if !ed.policy.tokenAllows(ed.token, c) {
 		return format.Denied
 	}
