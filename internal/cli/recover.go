@@ -179,7 +179,7 @@ func (a *app) reportRecovery(c *client.Client, r *client.Recovery, advise bool) 
 	}
 	list, err := c.CutOff()
 	if r != nil && (len(list) > 0 || r.Forgotten || err != nil) {
-		err = errors.Join(err, mount.KeepDeferredReplacements(a.home, slog.New(warnings{a})))
+		err = errors.Join(err, mount.KeepDeferredReplacements(c, a.home, slog.New(warnings{a})))
 	}
 	if len(list) > 0 && advise {
 		a.say("Cut off, until 'forkguard recover --save-again' or '--forget': %s.", count(len(list), "change"))
@@ -206,6 +206,9 @@ func (a *app) saveAgain(ctx context.Context, c *client.Client) error {
 		if why != nil {
 			left++
 			a.say("NOT saved again: %s: %s", describeCutOff(x), printable(why.Error()))
+			if x.Kept != "" {
+				a.say("%s had been cleared for that, and holds again what the chosen history had there", printable(x.Kept))
+			}
 			return
 		}
 		saved++
