@@ -97,7 +97,12 @@ func buildTasks() []task {
 		{(*thread).append, 600 * ms},
 		{(*thread).useLock, 400 * ms},
 		{(*thread).keep, 300 * ms},
+		{(*thread).logCoveredBoard, time.Second},
 	}
+}
+
+func (t *thread) logCoveredBoard() {
+	t.log(registerBoards[0], pick(t.rng, registerBoards[0].paths), 30)
 }
 
 // useCoveredBoards also tries what the token does not allow.

@@ -52,9 +52,12 @@ func (t *thread) witness() {
 		return
 	}
 	b := witnessBoard(pick(t.rng, authors))
-	if byCommand {
+	switch {
+	case byCommand:
 		t.cat(Op{Board: b.name}, pick(t.rng, b.paths))
-	} else {
+	case t.rng.IntN(10) == 0:
+		t.log(b, pick(t.rng, b.paths), 8)
+	default:
 		t.look(Op{Board: b.name}, b)
 	}
 }
@@ -69,6 +72,9 @@ func recordHostile(o options, dir string, length time.Duration) {
 	// The nodes of `dev up` would outlive this process, so a signal lets the trial end first.
 	interrupted, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	if o.profile.warmHistory > 0 {
+		check(os.Setenv("FORKGUARD_DEV_WARM_HISTORY", o.profile.warmHistory.String()))
+	}
 	end := time.Now().Add(length)
 	for i := 0; time.Now().Before(end); i++ {
 		check(interrupted.Err())

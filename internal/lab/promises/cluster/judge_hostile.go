@@ -58,16 +58,20 @@ func judgeViews(r *report, h *history) (splits []split) {
 				k[op.Device] = op.ID
 			}
 		}
-		if op.Kind != Read || op.Outcome != OK {
+		if op.Kind != Read && op.Kind != Log || op.Outcome != OK {
 			continue
 		}
-		for _, e := range op.Seen {
+		present := op.Seen
+		if op.Kind == Log {
+			present = present[:min(len(present), 1)]
+		}
+		for _, e := range present {
 			if w := h.writer(e.Value); w != nil {
 				k.learn(knewAt[w])
 				k.learn(knowledge{w.Device: w.ID})
 			}
 		}
-		for _, e := range op.Seen {
+		for _, e := range present {
 			next := h.nextSave(op.Board, e)
 			r.judge(ruleNoRollback, next == nil || next.ID > k[next.Device], "%v\n  though it knew of %v", op, next)
 			if next == nil || next.End > op.Start || next.Device == op.Device {
