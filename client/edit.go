@@ -133,14 +133,18 @@ func (c *Client) MayWriteLinked(ctx context.Context, path string) error {
 	if err != nil {
 		return fail("write", path, err)
 	}
+	mayLeaveToken := c.keys.token != nil && !c.keys.token.grant.Confined // no link leaves its zone
 	forbids := func(r format.Rule) bool { return !r.Removed && !policy.MayWrite(me, &r) }
-	if !slices.ContainsFunc(policy.Rules, forbids) || c.keys.token != nil { // a job cannot rehearse
+	if !slices.ContainsFunc(policy.Rules, forbids) && !mayLeaveToken {
 		return nil
 	}
 	touch := SetAttr(path, Attr{})
 	change, err := c.keys.seal(ctx, policy, &touch)
 	if err != nil {
 		return fail("write", path, err)
+	}
+	if c.keys.token != nil {
+		return fail("write", path, c.tryInVain(ctx, change))
 	}
 	update := format.Update{KeyVersion: policy.KeyVersion, Changes: []format.Change{change}}
 	query := format.Query{Kind: format.DryRun, Update: update, Stamp: format.NewStamp(me, 1, 0)}
@@ -149,6 +153,23 @@ func (c *Client) MayWriteLinked(ctx context.Context, path string) error {
 		err = ErrPermission
 	}
 	return fail("write", path, err)
+}
+
+// tryInVain stands in for a rehearsal, which nodes refuse to a job. It sends a change of an entry
+// that exists, with a condition after it that cannot hold, and returns ErrPermission if that is not reached.
+func (c *Client) tryInVain(ctx context.Context, change format.Change) error {
+	never := format.Change{Action: format.Check, Path: change.Path, If: format.IfAbsent}
+	update, err := c.device.Submit(ctx, func(*state.Policy) (device.Draft, error) {
+		return device.Draft{Changes: []format.Change{change, never}}, nil
+	})
+	if err != nil {
+		return err
+	}
+	saved, err := update.Wait(ctx)
+	if err == nil && saved.Result.Status == format.Denied {
+		return ErrPermission
+	}
+	return err
 }
 
 // OpenContent returns the version of a file that writing n to it makes. It can be

@@ -109,3 +109,16 @@ func (u user) changesOf(path string) (changes []string) {
 	}
 	return changes
 }
+
+func TestAJobLearnsThatItMayNotWriteALinkedFileAndChangesNothing(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/out", none), alice.file("/out/shared", "x"), alice.file("/out/own", "x"))
+	alice.apply(client.Link("/out/shared", "/outside"), client.Link("/out/own", "/out/twin"))
+	before := alice.stat("/out/own")
+	job := bob.job(bob.token(client.TokenSpec{Dirs: []string{"/out"}, SharedKeys: true}))
+	job.is(job.MayWriteLinked(job.ctx, "/out/shared"), client.ErrPermission)
+	job.ok(job.MayWriteLinked(job.ctx, "/out/own"))
+	if alice.stat("/out/own").Version != before.Version {
+		t.Error("asking has changed the file")
+	}
+}

@@ -20,3 +20,10 @@ func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
 	job := bob.job(token)
 	job.apply(job.file("/build/out/f", "built"))
 }
+
+func TestANodeWithASlowClockEndsATokenWithTheOthers(t *testing.T) {
+	cluster, _, bob, token := startForJobs(t, 3)
+	cluster.SetNodeClock(0, 2*time.Hour)
+	cluster.SetNodeClock(1, 2*time.Hour)
+	bob.job(token).isRefused("the token has expired")
+}

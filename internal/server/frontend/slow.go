@@ -41,6 +41,7 @@ type LatencyMsg struct {
 	StallMicros uint32
 	ItemMicros  uint32 // 0 if it had no items
 	Slow        bool   // it finds itself so, whether or not its clients move
+	Date        uint64 // by its own clock, in Unix seconds
 }
 
 func (l *LatencyMsg) Code(c *codec.Coder) {
@@ -48,6 +49,7 @@ func (l *LatencyMsg) Code(c *codec.Coder) {
 	codec.Uint(c, &l.StallMicros)
 	codec.Uint(c, &l.ItemMicros)
 	c.Bool(&l.Slow)
+	codec.Uint(c, &l.Date)
 }
 
 // health is how a node's waits compare with the others'. The front's mutex guards it.
@@ -130,7 +132,7 @@ func (f *Frontend) checkHealth(status LogStatus, now time.Time) {
 func (f *Frontend) endLatencyWindow(now time.Time) int {
 	h := &f.health
 	h.windowBegan = now
-	own := LatencyMsg{f.Self, h.stalls.takeMicros(), h.items.takeMicros(), h.strikes == slowStrikes}
+	own := LatencyMsg{f.Self, h.stalls.takeMicros(), h.items.takeMicros(), h.strikes == slowStrikes, f.ownDate()}
 	f.Broadcast(PeerMsg{Latency: &own, Urgent: func(format.NodeID) bool { return false }})
 	var stalls, items []uint32
 	latelySlow := 0
