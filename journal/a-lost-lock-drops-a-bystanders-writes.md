@@ -25,6 +25,7 @@ So it fails if another device has saved its file under a fence since the lock wa
 
 **What failed.** With seed 5301 one `msync` still failed, as all mappings counted as the holder's. With seed 5311, 16 calls failed together: SQLite takes `EIO` on its WAL index for "busy",
 and asked again for 10.2 s before it let go. A holder that asks is not waiting for a worker, so the ten seconds now count from its last refusal, up to a minute in all.
+With seed 52012, 65 calls failed for the lock of a mount that had been killed. Strangers now wait 15 s for those too (`bystander-outwaits-an-earlier-mounts-lock`).
 
 **Cost.** An unrelated worker hears of the loss ten seconds later. So does a stranger, if its waiting call holds something that the holder needs, such as the kernel's lock on a directory.
 

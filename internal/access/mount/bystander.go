@@ -24,6 +24,8 @@ const (
 	lostLockGrace = 10 * time.Second
 	// longestGrace bounds that for a holder that never stops asking.
 	longestGrace = time.Minute
+	// earlierLockGrace is for the locks of an earlier mount, whose holders' calls this one does not see.
+	earlierLockGrace = 15 * time.Second
 )
 
 // isKin reports whether a process with some ancestors descends from one that has taken l, or has opened
