@@ -53,21 +53,40 @@ func (i *Info) mayBeScratch(p *state.Policy) bool {
 }
 
 // afterDenial follows every node's denial of a block that is not purged. It returns the block if that has come back.
-func (f *File) afterDenial(ctx context.Context, h format.Hash, horizon uint64, denial error) ([]byte, error) {
+func (f *File) afterDenial(ctx context.Context, h format.Hash, denial error) ([]byte, error) {
 	policy := f.client.device.KnownPolicy()
-	states := []uint64{0} // in which the version would have to be kept; 0 is the present
-	var excuse error
-	switch {
-	case f.info.mayBeScratch(policy):
-		excuse = errScratch
-	case verify.CheckExpired(f.info.Epoch, horizon, policy) == nil:
-		excuse = fmt.Errorf("%w: this version was looked up before epoch %d, and now: %w", ErrExpired, horizon, denial)
-		states = append(states, firstKeptAfter(f.info.Epoch, horizon, policy))
-	case f.info.isOwnWrite && f.info.Version == 0:
-		excuse = fmt.Errorf("nothing shows that this version was ever saved, and now: %w", denial)
-	default:
+	if f.info.mayBeScratch(policy) {
+		return f.demandOr(ctx, h, errScratch, 0)
+	}
+	mayBeUnsaved := f.info.isOwnWrite && f.info.Version == 0
+	// The horizon's proof needs old history, which may be lost too. So it is asked for only if it matters.
+	if policy.IsSnapshot(f.info.Epoch) && !mayBeUnsaved {
 		return nil, fmt.Errorf("%w: %w", ErrTampering, denial)
 	}
+	if isPresent, _ := f.isWhereSeen(ctx, 0); isPresent {
+		if block, err := f.demandIfIn(ctx, h, 0); block != nil || err != nil {
+			return block, err
+		}
+	}
+	proved, err := f.client.device.Horizon(ctx)
+	if err != nil {
+		return nil, err
+	}
+	policy = f.client.device.KnownPolicy()
+	switch horizon := proved.Size(); {
+	case f.client.isPurged(h), f.client.isPurged(f.info.ref.Root):
+		return nil, ErrPurged
+	case verify.CheckExpired(f.info.Epoch, horizon, policy) == nil:
+		excuse := fmt.Errorf("%w: this version was looked up before epoch %d, and now: %w", ErrExpired, horizon, denial)
+		return f.demandOr(ctx, h, excuse, 0, firstKeptAfter(f.info.Epoch, horizon, policy))
+	case mayBeUnsaved:
+		return f.demandOr(ctx, h, fmt.Errorf("nothing shows that this version was ever saved, and now: %w", denial), 0)
+	}
+	return nil, fmt.Errorf("%w: %w", ErrTampering, denial)
+}
+
+// demandOr fails with an excuse, unless one of some states has the version. Size 0 is the present.
+func (f *File) demandOr(ctx context.Context, h format.Hash, excuse error, states ...uint64) ([]byte, error) {
 	for _, size := range states {
 		if block, err := f.demandIfIn(ctx, h, size); block != nil || err != nil {
 			return block, err
@@ -107,12 +126,10 @@ func firstKeptAfter(size, horizon uint64, p *state.Policy) uint64 {
 
 // isIn reports whether a state has the version where it was seen or, in the present, where a node says that its file has gone.
 func (f *File) isIn(ctx context.Context, size uint64) (bool, error) {
-	paths := f.info.places()
-	for _, path := range paths {
-		if isThere, err := f.isAt(ctx, size, path); isThere || err != nil {
-			return isThere, err
-		}
+	if isThere, err := f.isWhereSeen(ctx, size); isThere || err != nil {
+		return isThere, err
 	}
+	paths := f.info.places()
 	if size > 0 || len(paths) == 0 || f.info.ID == 0 {
 		return false, nil
 	}
@@ -122,6 +139,15 @@ func (f *File) isIn(ctx context.Context, size uint64) (bool, error) {
 		return false, unlessUnknowable(err)
 	}
 	return f.isAt(ctx, size, claim.Path)
+}
+
+func (f *File) isWhereSeen(ctx context.Context, size uint64) (bool, error) {
+	for _, path := range f.info.places() {
+		if isThere, err := f.isAt(ctx, size, path); isThere || err != nil {
+			return isThere, err
+		}
+	}
+	return false, nil
 }
 
 func (f *File) isAt(ctx context.Context, size uint64, path format.Path) (bool, error) {

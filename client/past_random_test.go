@@ -198,7 +198,8 @@ func (m *pastModel) restore() {
 	old := m.snapshots[i].tree
 	err := m.snapshots[i].view.Restore(m.ctx, "/", nil)
 	m.t.Log("restore", i, err)
-	m.allow(err, client.ErrOverQuota, client.ErrPermission, client.ErrPurged, client.ErrUnprotected)
+	m.allow(err, client.ErrOverQuota, client.ErrPermission, client.ErrPurged, client.ErrUnprotected, client.ErrExist)
+	lacking := m.lackingNames(m.snapshots[i])
 	isRefused := errors.Is(err, client.ErrOverQuota) || errors.Is(err, client.ErrPermission)
 	after := m.readTree()
 	for name, before := range m.now {
@@ -208,6 +209,8 @@ func (m *pastModel) restore() {
 		switch {
 		case before.isScratch && !isKept:
 			m.t.Fatalf("the scratch file %s is gone", name)
+		case !isKept && old[name].id != before.id && old.anyName(before.id, func(n string) bool { return lacking[n] }):
+			m.t.Fatalf("%s is gone, and could not come back where it was", name)
 		case !isKept && (!isRestored || isRefused && !isReplaceable && !old.isBack(before.id, after)):
 			m.t.Fatalf("%s is gone, and was not replaced", name)
 		case err == nil && !isReplaceable && !before.isScratch && isKept && !old.isBlocked(before.id, m.now):
@@ -215,8 +218,7 @@ func (m *pastModel) restore() {
 		}
 	}
 	for name, file := range old {
-		isHidden := m.rules[path.Dir(name)].Protected && !m.snapshots[i].rules[path.Dir(name)].Protected
-		isLeftOut := isRefused || isHidden || file.isScratch || m.now[name].isScratch || m.purged[file.text]
+		isLeftOut := isRefused || file.isScratch || m.now[name].isScratch || lacking[name]
 		if !isLeftOut && after[name].text != file.text {
 			m.t.Fatalf("%s is not restored", name)
 		}
@@ -227,6 +229,23 @@ func (m *pastModel) restore() {
 			}
 		}
 	}
+}
+
+// lackingNames returns those of a snapshot that cannot be restored, and those to which their files have been moved.
+func (m *pastModel) lackingNames(s pastSnapshot) map[string]bool {
+	lacking := map[string]bool{}
+	for name, file := range s.tree {
+		isHidden := m.rules[path.Dir(name)].Protected && !s.rules[path.Dir(name)].Protected
+		lacking[name] = !file.isScratch && (isHidden || m.now[name].isScratch || m.purged[file.text])
+	}
+	for range s.tree {
+		for name, file := range s.tree {
+			present := m.now[name]
+			isTaken := present.id != file.id && present.text != file.text && s.tree.anyName(present.id, func(n string) bool { return lacking[n] })
+			lacking[name] = lacking[name] || isTaken && !file.isScratch
+		}
+	}
+	return lacking
 }
 
 func (tree pastTree) anyName(id uint64, is func(name string) bool) bool {

@@ -16,7 +16,7 @@ import (
 //   - It neither removes nor replaces a scratch file, since no history keeps one.
 //   - An entry and its replacement change in one update. What has no replacement goes last,
 //     unless a quota needs its room and the whole result is known to fit.
-//   - An entry that cannot be restored holds up no other.
+//   - An entry that cannot be restored holds up no other, and is not taken from where it has been moved.
 
 // Restore makes a path, and all below it, what it was in v, and removes what has
 // been added there since. It uploads nothing, and touches only what differs. A

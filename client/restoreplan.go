@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"maps"
 	"math"
 	"path"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // A restorePlan leads from one present state to the view's.
@@ -24,10 +22,12 @@ type restorePlan struct {
 	removals []restoreStep
 	kept     map[linkedFile]keptName
 
-	omitted      map[string]error
-	omittedFiles map[uint64]bool
-	// lacksSome says that something is left out which another device, or a later call, may restore.
-	lacksSome bool
+	// See restorespare.go.
+	omitted map[string]error
+	lacking []omission // for which spare has yet to look
+	// removesNothing says that a copy of something that is lacking, which has another ID, could be all that is left of it.
+	removesNothing bool
+	keepsAdditions bool // for that reason
 }
 
 func (r *restore) plan(ctx context.Context) (*restorePlan, error) {
@@ -46,13 +46,16 @@ func (r *restore) plan(ctx context.Context) (*restorePlan, error) {
 	if r.policy, err = r.view.policy(ctx); err != nil {
 		return nil, err
 	}
-	p := &restorePlan{restore: r, now: now, kept: map[linkedFile]keptName{}, omitted: map[string]error{}, omittedFiles: map[uint64]bool{}}
+	p := &restorePlan{restore: r, now: now, kept: map[linkedFile]keptName{}, omitted: map[string]error{}}
 	steps, err := p.differences(ctx)
 	for i := 0; err == nil && i < len(steps); i++ {
 		_, err = p.add(ctx, steps[i])
 	}
 	if err == nil && old.IsDir() {
 		err = p.addLinks(ctx)
+	}
+	if err == nil {
+		err = p.spare(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -71,7 +74,7 @@ func (p *restorePlan) differences(ctx context.Context) (steps []restoreStep, _ e
 	err := p.now.Diff(ctx, p.view, p.name, func(d Difference) error {
 		p.progress(0)
 		if d.Unreadable {
-			p.omit(d.Path, d.why)
+			p.omit(d.Path, d.After, d.why)
 			return nil
 		}
 		for _, at := range []place{{path: d.Path}, {path.Dir(d.Path), d.tag}} {
@@ -132,10 +135,10 @@ func (p *restorePlan) add(ctx context.Context, s restoreStep) (isWhole bool, _ e
 	case isScratch && s.path == path.Clean(p.name):
 		return false, errPresentScratch
 	case isScratch && s.addsTree():
-		p.omit(s.path, errPresentScratch)
+		p.omit(s.path, s.after, errPresentScratch)
 		return false, nil
 	case isScratch && s.after != nil && !s.after.Scratch:
-		p.omittedFiles[s.after.ID] = true
+		p.lacking = append(p.lacking, omission{s.after, errPresentScratch})
 		p.view.client.log.Warn("not restored, since a scratch file is there now", "path", s.path)
 		return false, nil
 	case isScratch, s.after != nil && p.leavesOut(s.path, s.after):
@@ -157,9 +160,9 @@ func (p *restorePlan) add(ctx context.Context, s restoreStep) (isWhole bool, _ e
 			if !alike(s.before, s.after) {
 				p.steps = append(p.steps, s)
 			}
-			return p.addEntries(ctx, s.path, p.now, p.view)
+			return p.addEntries(ctx, s, p.now, p.view)
 		case isPinned:
-			p.omit(s.from, ErrPinned)
+			p.omit(s.from, s.after, ErrPinned)
 			return false, nil
 		case mayHoldScratch:
 			return p.addEmptying(ctx, s)
@@ -186,11 +189,15 @@ func (p *restorePlan) mayWrite(ctx context.Context, s restoreStep) (bool, error)
 	if err != nil {
 		return false, err
 	}
+	lacking := s.after
+	if s.keepsEntry() && s.after.IsDir() { // its entries have steps of their own
+		lacking = nil
+	}
 	switch dir := at.tags[:max(len(at.tags)-1, 0)]; {
 	case !policy.MayWrite(me, policy.Rule(dir)):
-		p.omit(s.path, errNotWriter)
+		p.omit(s.path, lacking, errNotWriter)
 	case p.isFull(dir):
-		p.omit(s.path, ErrOverQuota)
+		p.omit(s.path, lacking, ErrOverQuota)
 	default:
 		return true, nil
 	}
@@ -199,22 +206,23 @@ func (p *restorePlan) mayWrite(ctx context.Context, s restoreStep) (bool, error)
 
 // addEmptying removes a directory one entry at a time, and keeps it if any of them stays.
 func (p *restorePlan) addEmptying(ctx context.Context, s restoreStep) (isWhole bool, err error) {
-	isWhole, err = p.addEntries(ctx, s.from, p.now)
+	isWhole, err = p.addEntries(ctx, s, p.now)
 	if isWhole {
 		p.removals = append(p.removals, s)
 	} else if s.after != nil {
-		p.omit(s.path, errPresentScratch)
+		p.omit(s.path, s.after, errPresentScratch)
 	}
 	return isWhole, err
 }
 
-// addEntries plans a step for each name that a directory has in some of the two views.
-func (p *restorePlan) addEntries(ctx context.Context, dir string, views ...*View) (isWhole bool, _ error) {
+// addEntries plans a step for each name that a step's directory has in some of the two views.
+func (p *restorePlan) addEntries(ctx context.Context, outer restoreStep, views ...*View) (isWhole bool, _ error) {
+	dir := outer.from
 	steps := map[string]restoreStep{}
 	for _, view := range views {
 		_, entries, err := view.ReadDir(ctx, dir)
 		if err != nil {
-			return false, p.omitIfUnreadable(dir, err)
+			return false, p.omitIfUnreadable(dir, outer.after, err)
 		}
 		for i := range entries {
 			name := path.Join(dir, entries[i].Name)
@@ -235,84 +243,6 @@ func (p *restorePlan) addEntries(ctx context.Context, dir string, views ...*View
 		isWhole = isWhole && isDone
 	}
 	return isWhole, nil
-}
-
-// leavesOut reports whether an entry of the view cannot be restored, and notes it unless that was to be expected.
-func (p *restorePlan) leavesOut(name string, info *Info) bool {
-	if info.Scratch {
-		return true
-	}
-	why := p.whyLeftOut(info.ref.Root)
-	if isImpossible(info) {
-		why = because(ErrInvalid, "no symlink can have its target")
-	}
-	if why != nil {
-		p.omit(name, why)
-		p.omittedFiles[info.ID] = true
-	}
-	return why != nil
-}
-
-func (p *restorePlan) whyLeftOut(root format.Hash) error {
-	return cmp.Or(p.view.client.whyForbidden(root), p.unusable[root])
-}
-
-// isImpossible reports whether an entry is a symlink whose target this client would refuse to save.
-func isImpossible(info *Info) bool {
-	link := Symlink(info.Name, info.Target, Attr{})
-	return info.Mode.Type() == fs.ModeSymlink && link.check() != nil
-}
-
-func (p *restorePlan) omit(name string, why error) {
-	p.omitted[name] = why
-	p.lacksSome = p.lacksSome || why == errNotReader || why == errNotStored || why == errBarred || isByPolicy(why)
-}
-
-// isByPolicy reports whether an entry is left out for a reason that an administrator can lift.
-func isByPolicy(why error) bool { return why == errNotWriter || why == ErrOverQuota }
-
-// omitIfUnreadable returns the error of a listing, unless it concerns only that directory.
-func (p *restorePlan) omitIfUnreadable(dir string, err error) error {
-	for _, why := range []error{errNotReader, ErrUnprotected} {
-		if errors.Is(err, why) {
-			p.omit(dir, why)
-			return nil
-		}
-	}
-	return err
-}
-
-// spares reports whether a removal is left undone, since it could take the only present copy of what was left out.
-func (p *restorePlan) spares(ctx context.Context, s restoreStep) (isSpared bool, err error) {
-	if s.after != nil {
-		return false, nil
-	}
-	isSpared = p.lacksSome || p.omittedFiles[s.before.ID]
-	if isSpared || !s.before.IsDir() || len(p.omittedFiles) == 0 {
-		return isSpared, nil
-	}
-	at, err := p.view.client.locate(ctx, s.from)
-	if err != nil {
-		return false, err
-	}
-	err = p.now.walkTags(ctx, at.tags, func(_ format.Path, child *state.Child) bool {
-		isSpared = isSpared || p.omittedFiles[uint64(child.Entry.ID)]
-		return !isSpared
-	})
-	return isSpared, err
-}
-
-func (p *restorePlan) omissions() error {
-	if len(p.omitted) == 0 {
-		return nil
-	}
-	names := slices.Sorted(maps.Keys(p.omitted))
-	first := names[max(slices.IndexFunc(names, func(name string) bool { return isByPolicy(p.omitted[name]) }), 0)]
-	why, unremoved := p.omitted[first], ""
-	if p.lacksSome && len(p.removals) > 0 && !p.freesFirst {
-		unremoved = ", and what has been added since is still there"
-	}
-	return fail("restore", first, because(why, "%v; all but %d entries were restored%s", why, len(p.omitted), unremoved))
 }
 
 // inOrder returns the steps as they are to be saved.

@@ -106,8 +106,8 @@ func (f *quotaForecast) counting(dir format.Path, creator format.UserID) (change
 }
 
 func (f *quotaForecast) addStep(ctx context.Context, s restoreStep) error {
-	if isSpared, err := f.spares(ctx, s); isSpared || err != nil || s.keepsEntry() && s.after.IsDir() {
-		return err
+	if s.keepsEntry() && s.after.IsDir() {
+		return nil
 	}
 	at, err := f.view.client.locate(ctx, s.from)
 	if err != nil {

@@ -33,10 +33,11 @@ func (p *restorePlan) carryOut(ctx context.Context, isDryRun bool) error {
 	for _, s := range p.parents {
 		r.queue = append(r.queue, restoreGroup{s, []Change{Recreate(s.path, *s.after)}})
 	}
+	enqueue := func(s restoreStep) error { return r.enqueue(ctx, s) }
 	for _, s := range p.inOrder() {
-		isSpared, err := p.spares(ctx, s)
-		if err == nil && !isSpared {
-			err = r.enqueue(ctx, s)
+		err := enqueue(s)
+		if err == nil {
+			err = p.eachAdded(ctx, s, enqueue)
 		}
 		if err != nil {
 			return err
@@ -63,22 +64,7 @@ func (r *restoreSaver) enqueue(ctx context.Context, s restoreStep) error {
 		return fail("restore", s.path, err)
 	}
 	if r.queue = append(r.queue, restoreGroup{s, changes}); len(r.queue) >= restoreBatch {
-		err = r.flush(ctx)
-	}
-	if err != nil || !s.addsTree() {
-		return err
-	}
-	for child, err := range r.view.List(ctx, s.path) {
-		if err != nil {
-			return r.omitIfUnreadable(s.path, err)
-		}
-		name := path.Join(s.path, child.Name)
-		if r.leavesOut(name, &child) {
-			continue
-		}
-		if err := r.enqueue(ctx, restoreStep{path: name, from: name, after: &child}); err != nil {
-			return err
-		}
+		return r.flush(ctx)
 	}
 	return nil
 }
