@@ -1,0 +1,29 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
+	cluster, alice, bob, _ := startForJobs(t, 1)
+	token := bob.token(client.TokenSpec{})
+	cluster.SetUserClock("alice", 2*time.Hour)
+	if listed := must(alice.Tokens(alice.ctx, "bob")); len(listed) != 2 {
+		t.Errorf("%d of two working tokens are listed", len(listed))
+	}
+	alice.is(alice.ReplaceKeys(alice.ctx), client.ErrClock)
+	cluster.SetUserClock("alice", 0)
+	alice.ok(alice.FinishKeyChange(alice.ctx))
+	job := bob.job(token)
+	job.apply(job.file("/build/out/f", "built"))
+}
+
+func TestANodeWithASlowClockEndsATokenWithTheOthers(t *testing.T) {
+	cluster, _, bob, token := startForJobs(t, 3)
+	cluster.SetNodeClock(0, 2*time.Hour)
+	cluster.SetNodeClock(1, 2*time.Hour)
+	bob.job(token).isRefused("the token has expired")
+}
