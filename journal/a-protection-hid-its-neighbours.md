@@ -13,6 +13,6 @@ their tags, and encrypts them with the old keys. That costs two reads, and only 
 
 **Symlinks.** An old listing also failed as a whole if it had a symlink on the way to a directory that is protected now.
 Leaving that symlink out with a warning was tried, and undone: `get -r --delete` then succeeded, and deleted its local copy (`get-at-drops-a-hidden-symlink-and-succeeds`).
-Now a listing gives all other entries, and then fails. So do `ls`, `restore` and `get -r`, which deletes nothing in that folder. A mounted snapshot opens the others by name, and still cannot list them.
+Now a listing gives all other entries, and then fails. So do `ls`, a mounted snapshot, `restore` and `get -r`, which deletes nothing in that folder.
 
-**Tests.** `TestAListingGoesOnPastAHiddenSymlink`, `TestCommandsGoOnPastAHiddenSymlink`, `TestADiffGoesOnPastWhatAProtectionHides`, `TestAProtectionUnderNewKeysHidesOnlyItsOwnPast`, and the scenarios `protecting-a-subdirectory-hides-its-neighbours-past` and `protecting-a-directory-blocks-restore-around-it`.
+**Tests.** `TestAListingGoesOnPastAHiddenSymlink`, `TestCommandsGoOnPastAHiddenSymlink`, `TestADiffGoesOnPastWhatAProtectionHides`, `TestAProtectionUnderNewKeysHidesOnlyItsOwnPast`, and the scenarios `mounted-snapshot-hides-a-hidden-symlinks-neighbours`, `protecting-a-subdirectory-hides-its-neighbours-past` and `protecting-a-directory-blocks-restore-around-it`.

@@ -61,3 +61,6 @@ Conditions on each step could mend the first. The second reaches all that keeps 
 each step of a path took a round trip, with a query for every key that the zone has had.
 
 A directory that gets readers of its own has new tags, so new names are safe there.
+
+**Why no fourth way was found** (2027-01-09, on paper). Unless entries are rewritten, the function from names to tags must stay the same for every name that exists when the keys change, and differ for all others.
+Whoever computes it thus needs that set of names. He can ask the servers, which is the second way, or hold it. A filter of 12 million names takes about 15 MB on every device for each new key, and still lets one guess in a hundred be tested.

@@ -17,3 +17,6 @@ A reader hides it until the policy says that this protection has ended, so forgi
 
 **What is left.** An entry that lacks the attribute still changes its number, once: one from an older release whose attributes were never set again, or one whose attributes leave no room (`TestAnEntryWithNoRecordOfItsChainKeepsItsInodeNumber`).
 A program that replaces all attributes after the removal, with a set that it read before, drops it too. That was not tested.
+
+No change to readers alone can mend this. Take an unmarked entry whose directory was moved out after the protection ended, and one that was always outside. Neither their bytes, their paths nor the policy say which is which, and the history expires.
+So the entries would have to be written, which is the third option above.

@@ -19,6 +19,7 @@ import (
 // sends one request at a time for it.
 type listing struct {
 	entries []fuse.DirEntry
+	hidden  error // takes the place of the end, if a protection hides some entries
 }
 
 func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -54,9 +55,13 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 				l.entries, err = f.list(ctx, dir)
 				return err
 			})
-			if err != nil {
+			if err != nil && !errors.Is(err, client.ErrUnprotected) {
 				return err
 			}
+			l.hidden = err
+		}
+		if in.Offset >= uint64(len(l.entries)) {
+			return l.hidden
 		}
 		for i := in.Offset; i < uint64(len(l.entries)) && out.AddDirEntry(l.entries[i]); i++ {
 		}
@@ -82,6 +87,9 @@ func (f *fileSystem) list(ctx context.Context, dir *node) ([]fuse.DirEntry, erro
 			entries = append(entries, fuse.DirEntry{Name: info.Name, Ino: f.numberOf(&info), Mode: unixMode(&info)})
 			return true
 		})
+		if errors.Is(err, client.ErrUnprotected) {
+			return entries, err
+		}
 		if err != nil && !isMissing(err) {
 			return nil, err
 		}

@@ -245,6 +245,19 @@ func (s *snapshot) load(ctx context.Context, dir string, tree [32]byte) (map[str
 	return collectEntries(s.view.List(ctx, dir))
 }
 
+// listUncached is list for a directory in or above which a protection hides something.
+func (s *snapshot) listUncached(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
+	for info, err := range s.view.List(ctx, dir) {
+		if err != nil {
+			return client.Info{}, err
+		}
+		if !each(info) {
+			break
+		}
+	}
+	return s.stat(ctx, dir, false)
+}
+
 func collectEntries(list iter.Seq2[client.Info, error]) (map[string]*client.Info, error) {
 	entries := map[string]*client.Info{}
 	for info, err := range list {
@@ -282,6 +295,9 @@ func (s *snapshot) statIn(ctx context.Context, at string, _ bool) (dir, info cli
 
 func (s *snapshot) list(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	entries, err := s.open(ctx, dir)
+	if errors.Is(err, client.ErrUnprotected) {
+		return s.listUncached(ctx, dir, each)
+	}
 	if err != nil {
 		return client.Info{}, err
 	}
