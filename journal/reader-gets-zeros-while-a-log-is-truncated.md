@@ -10,6 +10,6 @@ Date: 2027-01-09. Status: fixed, but `EIO` is still possible.
 An append also waited a second for the size to be lowered, which its own call prevented. That is now done after it returns.
 
 A load of appenders, readers and `O_TRUNC` then still gave zeros: such an open does not lock the inode, so an append that returns after it gives the kernel its old size again. That has [its own fix](reader-gets-zeros-when-an-appended-log-is-rewritten.md).
-If another machine truncates, one wait remains, it seems inside the kernel: an append holds the inode's lock while it waits for the reader's page, so the size cannot be lowered. After a second the read fails with `EIO`. `reader-of-a-shrinking-log-gets-eio` is expected to fail.
+If another machine truncates, one wait remains, it seems inside the kernel: an append holds the inode's lock while it waits for the reader's page, so the size cannot be lowered. After a second the read fails with `EIO`. That has [an entry of its own](reader-of-a-shrinking-log-gets-eio.md).
 
 **Test.** The scenarios `reader-gets-zeros-while-a-log-is-truncated` and `reader-gets-zeros-beside-a-truncating-open`.

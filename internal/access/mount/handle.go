@@ -35,6 +35,7 @@ type handle struct {
 	rewrites bool
 	// direct is set if it appends, or was opened only to write to content that is there. Such a handle bypasses
 	// the kernel's pages, as the kernel would cut a write at their borders, and cannot know where it will land.
+	// So does a reader of a log of this mount's: see journal/reader-of-a-shrinking-log-gets-eio.md.
 	direct bool
 }
 
@@ -48,7 +49,9 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h.appends = h.writes && flags&syscall.O_APPEND != 0
 	h.rewrites = flags&syscall.O_TRUNC != 0
 	addsToContent := n.info.Size > 0 && !h.rewrites
-	h.direct = h.appends || h.writes && !h.reads && addsToContent
+	n.family.isLog = n.family.isLog || h.appends
+	readsLog := !h.writes && n.family.isLog && flags&openExec == 0 && f.conn.MapsDirectFiles()
+	h.direct = h.appends || h.writes && !h.reads && addsToContent || readsLog
 	if h.reads {
 		f.noteNewReader(n)
 	}

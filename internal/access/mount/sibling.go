@@ -20,6 +20,8 @@ type family struct {
 	// These are guarded by fileSystem.mu.
 	// hasRaced says that a save has been tried which other machines' saves can refuse.
 	hasRaced bool
+	// isLog says that a program here has opened the file to append.
+	isLog bool
 	// turnWasFree is when no other save was last known to have the file's turn.
 	turnWasFree time.Time
 	// turnWasOverdue is when a save last gave up its wait for that.

@@ -1,13 +1,12 @@
 #!/bin/bash
 # Two machines append to a log. One empties it now and then, and the other reads it. No read may fail.
-# See journal/reader-gets-zeros-while-a-log-is-truncated.md.
-# Open bug: expected to fail.
+# See journal/reader-of-a-shrinking-log-gets-eio.md.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'
 import multiprocessing, random
 forks = multiprocessing.get_context("fork"); wrong = forks.Value("i"); end = time.time() + 20
-os.mkdir(A + "/d"); save(A + "/d/log", b"")
+os.mkdir(A + "/d"); save(A + "/d/log", b"", "ab"); logger = open(A + "/d/log", "ab")
 def append(log): save(log, b"x" * random.choice([10, 300, 5000]), "ab"); time.sleep(random.random() * .005)
 def cut(log): time.sleep(random.random() * .1); save(log, b"")
 def look(log):
