@@ -6,7 +6,7 @@ mount_as alice; mount_as bob
 py <<'PY'
 import multiprocessing, random
 forks = multiprocessing.get_context("fork"); wrong = forks.Value("i"); end = time.time() + 20
-os.mkdir(A + "/d"); save(A + "/d/log", b"", "ab"); logger = open(A + "/d/log", "ab")
+os.mkdir(A + "/d"); save(A + "/d/log", b"")
 def append(log): save(log, b"x" * random.choice([10, 300, 5000]), "ab"); time.sleep(random.random() * .005)
 def cut(log): time.sleep(random.random() * .1); save(log, b"")
 def look(log):
