@@ -1,6 +1,6 @@
 # A rewrite failed for a stranger's lock
 
-Date: 2027-01-09. Status: fixed, but for a lost lock.
+Date: 2027-01-09. Status: fixed, but for writes after a lock is lost.
 
 **How it showed.** Both recorders of mounts broke their rule "patience". Of two rewrites that overlapped, the later `close` failed with `EIO`, though neither program had a lock.
 
@@ -14,7 +14,8 @@ Against such a save a whole rewrite wins, as the last to close. A write at the s
 
 A bystander may work for a holder, unknown to the mount. Its late `close` must not replace the next holder's work. So an unlock that leaves such a rewrite unsaved first reads the history's size.
 A fenced save after that came after all of the rewrite's writes. The rewrite then loses as a whole, as it would on a disk, and a further write through its descriptor fails.
-A lock that is lost gives no such date. So if its mount loses one, a rewrite that a fenced save has overtaken still fails.
+A lock that is lost dates the writes too, if it was still held at the last: the mount asks whether the state had that lock when the other saved. At first all such rewrites failed, which two of three recorded runs met.
+One still fails if it is written between the loss and the holder's letting go.
 Winning would let a worker of the old holder replace the next one's work, and losing would drop in silence bytes that may have come last. `rewrite-fails-for-a-strangers-lost-lock` is expected to fail.
 
 | rejected | why |

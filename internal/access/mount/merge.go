@@ -214,7 +214,8 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 	if !d.truncated || d.cut.stands || d.isCutOvertaken(newest) || newest.Tree == d.cut.of.Tree {
 		return nil
 	}
-	var reachedCut, isFenced, isSuperseded bool
+	var reachedCut, isFenced, isJudged bool
+	var lastResult raceResult
 	var laterEpoch uint64
 	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
 		if v.Info == nil || v.Info.ID != newest.ID {
@@ -226,9 +227,14 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 		tookItsName := d.cut.of.ID != newest.ID && (v.Action == "rename" || v.Action == "link")
 		isKnownToHolder := d.locked && v.Epoch <= d.cut.writesFollow // The lock has shown it before any write.
 		isFencedWrite := !reachedCut && v.Fenced && v.Action == "write"
-		isPlainRace := isFencedWrite && v.Incidental && d.isWholeRewrite() && !f.hasMetLostLock(ctx, n)
-		isFenced = isFencedWrite && !isPlainRace || !reachedCut && tookItsName && !isKnownToHolder
-		isSuperseded = isSuperseded || isFencedWrite && f.wasUnlockedBefore(n, v.Epoch)
+		result := rewriteFails
+		if isFencedWrite && v.Incidental && d.isWholeRewrite() {
+			if !isJudged { // If the rewrite wins against the last such save, it does against all.
+				lastResult, isJudged = f.judgeRace(ctx, n, v.Epoch), true
+			}
+			result = lastResult
+		}
+		isFenced = isFencedWrite && result == rewriteFails || !reachedCut && tookItsName && !isKnownToHolder
 		return !reachedCut && !isFenced
 	})
 	if err != nil {
@@ -236,6 +242,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 	}
 	// A path's history ends at a rename. What was written before that may have been under a lock.
 	wasRenamed := !reachedCut && d.cut.of.ID == newest.ID
+	isSuperseded := lastResult == rewriteLoses
 	d.cut.fencedSince = isFenced || wasRenamed || isSuperseded
 	d.cut.superseded = isSuperseded && !isFenced
 	return nil

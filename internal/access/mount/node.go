@@ -34,6 +34,7 @@ type node struct {
 	inDoubt     error        // why nobody can tell whether the draft was saved, so that it must not be again
 	splitsCall  bool         // the save under way may fall between two parts of an append
 	endLock     *client.Lock // is held until that append is saved whole: see parts.go
+	lastWrite   lastWrite    // of a rewrite
 
 	// The rest is guarded by fileSystem.mu.
 	place
@@ -77,7 +78,6 @@ type node struct {
 	yielded *yieldedCut
 	// writesPrecede is set once a lock is released after the last write: see dateRewrites.
 	writesPrecede *historyMark
-	outlivedLoss  bool // a lost lock was released while it had its draft
 
 	// Of a file that is open while other machines append to it.
 	grew       bool // it has followed them

@@ -19,7 +19,7 @@ import (
 // See journal/an-overtaken-rewrite-fails.md.
 //
 // A lock or a lease of which the other writer was only a bystander fails no rewrite: the last to close wins. But bystanders
-// may work for holders, unknown to their mounts. So a rewrite that was all written before an unlock here loses to one that was saved after it.
+// may work for holders, unknown to their mounts. So a rewrite that was all written before a lock here was released or lost loses to one that was saved after it.
 // See journal/rewrite-fails-for-a-strangers-lock.md.
 
 // isWholeRewrite reports whether the draft may win or lose a race as a whole. Appends must all arrive.
@@ -59,11 +59,7 @@ func (f *fileSystem) dateRewrites(ctx context.Context, l *fileLock) error {
 	f.mu.Lock()
 	for _, h := range f.handles {
 		n := h.node
-		if !h.writes || n.draft == nil {
-			continue
-		}
-		n.outlivedLoss = n.outlivedLoss || l.lost()
-		if !n.draft.hasRewritten || !l.isExclusive() || l.lost() {
+		if !h.writes || n.draft == nil || !n.draft.hasRewritten || !l.isExclusive() || l.lost() {
 			continue
 		}
 		n.writesPrecede = cmp.Or(n.writesPrecede, new(historyMark))
@@ -84,13 +80,66 @@ func (f *fileSystem) dateRewrites(ctx context.Context, l *fileLock) error {
 	return err
 }
 
-// hasMetLostLock reports whether the mount has lost a lock while n had its draft. Any save since may be the next holder's, and of any age.
-func (f *fileSystem) hasMetLostLock(ctx context.Context, n *node) bool {
+// A lastWrite is what the mount knew when a rewrite was last written to.
+type lastWrite struct {
+	held   []*fileLock // no other machine could have these
+	lapsed []*fileLock // and these it could, then or at an earlier write
+	known  uint64      // the history's size, if any were held
+}
+
+// noteLastWrite comes before a write to a rewrite. The caller holds n's lock.
+func (f *fileSystem) noteLastWrite(n *node) {
+	var w lastWrite
+	for _, l := range slices.Concat(n.lastWrite.held, n.lastWrite.lapsed) {
+		if l.lost() {
+			w.lapsed = append(w.lapsed, l)
+		}
+	}
 	locks := f.heldLocks()
-	learnOfLosses(ctx, locks, lostLockGrace)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return n.outlivedLoss || slices.ContainsFunc(locks, (*fileLock).lost)
+	if len(locks) > 0 {
+		w.known = f.client.Status().Head.Size
+	}
+	for _, l := range locks {
+		if l.shared.Held() {
+			w.held = append(w.held, l)
+		} else {
+			w.lapsed = appendNew(w.lapsed, l)
+		}
+	}
+	n.lastWrite = w
+	n.draft.cut.superseded = false
+}
+
+// A raceResult is what becomes of a whole rewrite that a bystander's save has overtaken.
+type raceResult int
+
+const (
+	rewriteWins raceResult = iota
+	rewriteLoses
+	rewriteFails // it may rest on a lock that had gone to the other machine, or it may have been written last
+)
+
+// judgeRace decides that for n's draft, and a save in an epoch. The caller holds n's lock.
+func (f *fileSystem) judgeRace(ctx context.Context, n *node, epoch uint64) raceResult {
+	w := n.lastWrite
+	learnOfLosses(ctx, slices.Concat(w.held, w.lapsed), lostLockGrace)
+	if slices.ContainsFunc(w.lapsed, (*fileLock).lost) {
+		return rewriteFails
+	}
+	if f.wasUnlockedBefore(n, epoch) {
+		return rewriteLoses
+	}
+	for _, l := range w.held {
+		if !l.lost() || epoch <= w.known {
+			continue
+		}
+		if stillHeld, err := l.shared.WasHeldAt(ctx, epoch); err != nil {
+			return rewriteFails
+		} else if !stillHeld {
+			return rewriteLoses
+		}
+	}
+	return rewriteWins
 }
 
 // wasUnlockedBefore reports whether an unlock on this mount began after all of n's writes, and before an epoch.
@@ -107,9 +156,6 @@ func (f *fileSystem) supersede(n *node, newer *client.File) (*draft, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	d := n.draft
-	if n.writesPrecede == nil { // It has gone on since.
-		return nil, errOvertakenDraft
-	}
 	n.yielded = &yieldedCut{cut: d.cut, handles: d.handles, wasRead: true}
 	if !d.byPath {
 		return nil, nil
@@ -121,8 +167,12 @@ func (f *fileSystem) supersede(n *node, newer *client.File) (*draft, error) {
 
 // noteRewriting comes before a write, and records which saves a rewrite is known to follow. The caller holds n's lock.
 func (f *fileSystem) noteRewriting(n *node, by author) {
-	switch d := n.draft; {
-	case d == nil || !d.isRewrite():
+	d := n.draft
+	if d == nil || !d.isRewrite() {
+		return
+	}
+	f.noteLastWrite(n)
+	switch {
 	case by.mapped: // Its pages may have been changed long ago.
 		d.cut.writesFollow = 0
 	case len(d.written) == 0:
