@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,7 +22,20 @@ func CurrentThread() Thread { return Thread(unix.Gettid()) }
 // Status returns the fields of /proc/PID/status, which anyone may read, or nil. A request
 // does not say which signal has interrupted it.
 func (t Thread) Status() map[string]string {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", t))
+	if !procIsOurs() {
+		return nil
+	}
+	return readStatus(fmt.Sprint(t))
+}
+
+// procIsOurs reports whether /proc numbers processes as this one does. That of an outer PID namespace gives it several numbers.
+var procIsOurs = sync.OnceValue(func() bool {
+	own := readStatus("self")
+	return own != nil && len(strings.Fields(own["NSpid"])) <= 1
+})
+
+func readStatus(process string) map[string]string {
+	text, err := os.ReadFile("/proc/" + process + "/status")
 	if err != nil {
 		return nil
 	}
