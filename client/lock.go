@@ -221,7 +221,7 @@ func (l *Lock) WasHeldAt(ctx context.Context, epoch uint64) (bool, error) {
 }
 
 // readHolders reads all locks of l's kind on its entry, at a size of the history, or now if that is 0.
-func (l *Lock) readHolders(ctx context.Context, epoch uint64) (*device.Reading, error) {
+func (l *Lock) readHolders(ctx context.Context, epoch uint64) (*device.ReadResult, error) {
 	query := format.Query{Kind: format.Locks, Lock: l.kind, Stamp: l.id}
 	if l.client.keys.token != nil { // a job may ask only about its own directories
 		at, err := l.client.locate(ctx, l.where())
