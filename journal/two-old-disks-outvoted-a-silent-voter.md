@@ -1,15 +1,21 @@
 # Two old disks outvoted a silent voter
 
-Date: 2027-01-09. Status: fixed for `data/`, and open for whole folders.
+Date: 2027-01-09. Status: fixed.
 
 Found by an independent test of disk faults. Of a save's three holders, two came back on old disks and one came late. The cluster went on without the save.
 
-**Cause.** A survey that does without a voter allows for one disk that is old without showing it, and no old disk showed it.
+**Cause.** A survey that did without a voter allowed for one disk that is old without showing it.
 
-**Fix.** A node counts up a generation, first in `data/` and then beside its key: at each start, and every few seconds while the log grows. Data with a lower number has gone back,
-and counts as a bad disk in every survey until the node has caught up. If all voters answer, they go on as before, since no better disk is to be had. It costs two small synced files every two seconds, off the path of a save.
+**First attempt.** A node counts up a generation, in `data/` and then beside its key, and data with a lower number counted as a bad disk. That missed a folder which went back with its key, or by under three seconds.
+We called the rest unfixable, and a review showed that it only costs availability. The generation now serves only to tell that blocks may be missing.
 
-A disk still goes back unseen if the key's folder goes back with it, or by less than three seconds. To allow for any number of those, every voter would have to answer after a power cut.
-The survivors' disks are the same, byte for byte, whether a dead voter had a later save or not, so five voters with one dead would never start again. That case stays open.
+**Fix.** Every voter counts as a bad disk from its start until it has passed a fence, or ended a survey and reached its floor. A survey does without a voter only if the silent and the bad are no quorum.
 
-**Tests.** `two-old-disks-lose-a-save-whose-third-holder-is-down`. `two-old-folders-lose-a-save-whose-third-holder-is-down` is expected to fail.
+**Cost.** With one of five voters down, a restart of two others at once, or of all, stops the cluster. It goes on when that voter answers, even from an empty disk, or after `node rebuild`.
+The survivors' disks are the same, byte for byte, whether the silent one has a later save or not, so no rule can spare that. One down and one restart at a time go on as before, and so does an orderly restart among three.
+
+**One exception.** While all logs that answer hold only the seed of a restore or rebuild, one old disk is allowed for, so that a restore can leave a voter behind as the manual says.
+To lose a save there, two folders must go back to before the new cluster's first start, and two more voters must never have had an entry of it.
+
+**Tests.** `two-old-disks-lose-a-save-whose-third-holder-is-down`, `two-old-folders-lose-a-save-whose-third-holder-is-down`, `TestFourOfFiveWaitForTheFifthAfterARestart`.
+The ways on: `TestFourOfFiveGoOnOnceTheFifthAnswersFromAnEmptyDisk`, `four-of-five-voters-go-on-after-a-power-cut`.

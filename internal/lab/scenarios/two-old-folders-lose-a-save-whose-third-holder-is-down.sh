@@ -1,7 +1,6 @@
 #!/bin/bash
 # Five nodes. A save is confirmed by nodes 0, 1 and 2 while the others are down. Then all lose power. Nodes 0 and 1 come back
 # on old copies of their whole folders, and node 2 comes back late. The others must wait for it. CONTROL=1 gives only node 0 an old one.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 old="0 1"; [ -z "$CONTROL" ] || old=0
 found 0 1 2 3 4; start 0 1 2 3 4; ready 0 1 2 3 4; enrol bob; save first

@@ -8,6 +8,7 @@
 // Invariants:
 //   - A missing or old file never proves that nothing happened. A history is founded only by voters
 //     that all have proof of never having run, and a survey starts from the newest voters that anyone remembers.
+//   - Any number of restarted disks may be old. A survey does without a voter only if every quorum has one that has kept running.
 //   - No state is served until it has been compared with a quorum's (audit.go).
 //   - The addresses of the newest policy that any peer knows win, without the log's help (roster.go).
 //
@@ -86,8 +87,6 @@ type Config struct {
 	CommittedVoters CommittedVoters
 	// MayHaveRun says that LastVoters may have been lost. Such a node founds no history.
 	MayHaveRun bool
-	// WentBack says that Dir is known to be older than it once was.
-	WentBack bool
 	// MustHear are nodes that have shown this one's folder to be from before they were added.
 	MustHear []format.NodeID
 	// AwaitsIntroductions has a survey give such nodes time to call: see Status.Surveyed.

@@ -154,7 +154,24 @@ func TestFloorOutlastsItsHolder(t *testing.T) {
 	c.settle(c.nodes...)
 }
 
-func TestFourOfFiveRestart(t *testing.T) {
+// A save is on nodes 0, 3 and 4. The first two go back, so the four that answer have no trace of it.
+func TestFourOfFiveWaitForTheFifthAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, Config{})
+	old0, old3 := c.copyDisk(c.nodes[0]), c.copyDisk(c.nodes[3])
+	c.kill(c.nodes[1:3]...)
+	c.nodes[0].save(5, 100)
+	c.kill(c.nodes...)
+	c.nodes[0].putBack(old0)
+	c.nodes[3].putBack(old3)
+	c.start(c.nodes[:4]...)
+	c.stuck(c.nodes[:4]...)
+	c.start(c.nodes[4])
+	c.nodes[0].save(5, 100)
+	c.settle(c.nodes...)
+}
+
+func TestFourOfFiveGoOnOnceTheFifthAnswersFromAnEmptyDisk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, Config{})
 	old := c.copyDisk(c.nodes[0])
@@ -162,11 +179,12 @@ func TestFourOfFiveRestart(t *testing.T) {
 	c.nodes[0].save(5, 100) // on 0, 3 and 4
 	c.kill(c.nodes...)
 	c.nodes[0].putBack(old)
+	c.nodes[4].putBack(image{})
 	c.start(c.nodes[:3]...)
 	c.stuck(c.nodes[:3]...)
-	c.start(c.nodes[3])
+	c.start(c.nodes[3:]...)
 	c.nodes[0].save(5, 100)
-	c.settle(c.nodes[:4]...)
+	c.settle(c.nodes...)
 }
 
 // reseed gives stopped nodes the log of a new cluster, which goes on from the newest state.

@@ -14,6 +14,11 @@ import (
 // SeedIndex is where a seeded log starts. The Machine's Durable must be there, or at 0 if it lacks that state.
 const SeedIndex = 1
 
+const seedTerm = 1
+
+// VotersToStart returns how many of a seeded log's voters must answer each other before it gets its first leader.
+func VotersToStart(voters int) int { return min(voters, (voters+1)/2+1) }
+
 // Seed writes, in an empty dir, the log of a cluster that starts anew from a Machine's state. It looks compacted
 // up to SeedIndex, and goes on with the given entries of a Tail, as committed. All nodes must be given the same.
 // A node that lacks the state gets it from the leader, as it would in an old cluster.
@@ -30,7 +35,7 @@ func Seed(dir string, voters []format.NodeID, tail [][]byte) error {
 }
 
 func seedRecord(voters []format.NodeID, tail [][]byte) record {
-	base := snapshotMeta{position{1, SeedIndex}, voterSet{slices.Sorted(slices.Values(voters)), SeedIndex}}
+	base := snapshotMeta{position{seedTerm, SeedIndex}, voterSet{slices.Sorted(slices.Values(voters)), SeedIndex}}
 	change := logChange{base: &base, reset: true}
 	for i, data := range tail {
 		change.entries = append(change.entries, &pb.Entry{Term: new(base.term), Index: new(base.index + 1 + uint64(i)), Data: data})

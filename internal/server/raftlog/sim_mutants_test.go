@@ -102,7 +102,7 @@ var oldBugs = []struct {
 	{"a sole voter forgets the change that it has heard of", "second-voter", []edit{
 		{"rejoin.go", "t.next = newer(t.next, l.rejoin.next)", "if !BUG { OLD }"}}},
 	{"a survey doubts the disks of nodes that have passed a fence", "joiner-restart", []edit{
-		{"rejoin.go", "!r.canVote", "OLD || BUG"}}},
+		{"rejoin.go", "!j.trusted || l.belowVoteFloor()", "OLD || BUG"}}},
 	{"a report reaches only the feed that was opened last", "overtaken-feed", []edit{
 		{"feed.go", "f.learner = learner", "if BUG { for old := range l.feeds { if old.learner == learner { old.learner = new(peer) } } }; OLD"}}},
 	{"voters wait for the vote of a node that knows it has none", "leaver-tells", []edit{

@@ -257,7 +257,10 @@ func TestAVoterThatWasAwayDoesNotGoOnWithoutItsSuccessor(t *testing.T) {
 		away, lost := s.begin(5)
 		s.config.ReplaceAfter = time.Second
 		s.cutPower(s.nodes...)
-		s.start(lost...)
+		s.start(s.nodes...)
+		s.mustSave(lost[0])
+		s.until(simPatience, func() bool { return !slices.ContainsFunc(s.nodes, func(n *simNode) bool { return !n.status().Ready }) })
+		s.cutPower(away)
 		added := s.addNode()
 		s.enrolAll()
 		s.start(added)
