@@ -1,11 +1,19 @@
-# A delete that a gateway repeats can remove a live block
+# A delete that a gateway repeated removed a live block
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed, but open for a delete that is over a day late, or from a bucket that takes no object at all.
 
 **Found by** a review of the limits that the manual states. The sweep deletes a dead block and hears of success. The block is stored again, and a first try of that delete then arrives.
 
-**Cause.** An object is named by its hash alone, so a name is used again. The sweep keeps a copy only after a delete that it saw fail.
+**Cause.** An object is named by its hash alone, so a name is used again. The sweep kept a copy only after a delete that it saw fail.
 
-**Why it stays.** No code was tried. Keeping every copy for a day would narrow it, at the price of a day's garbage. Closing it takes names that are never reused, or conditional deletes.
+**Fix.** A confirmed delete leaves an empty tombstone for a day. Whoever uses the block beside one also stores it in the trash, under a new name, where readers already look. A sweep that puts a block back keeps its own copy.
+That costs a `HEAD` for each put, beside the write, and one after each claim. Each freed block costs one more write and one more delete.
 
-**Test.** `TestADeleteThatAGatewayRepeatsRemovesNoLiveBlock`.
+| not taken | why |
+| --- | --- |
+| keep every freed block in the trash for a day | A full bucket would get no room back. |
+| delete on a condition | An ETag is a hash of the contents, so the new object has the old one's. |
+| tombstones for ever | One object for each block that ever was: up to 260 million a day at the peak. |
+| a new name for every put | This would close the rest. But a reader knows only the hash, so each read would need a listing first, and every bucket a migration. Not built. |
+
+**Tests.** `TestADeleteThatAGatewayRepeatsRemovesNoLiveBlock`, `TestARepeatedDeleteRemovesNoBlockThatWasClaimedDuringTheSweep`. `TestADeleteThatHasNoTombstoneRemovesNoLiveBlock` is expected to fail.

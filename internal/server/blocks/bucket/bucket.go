@@ -4,6 +4,8 @@
 //	blocks/NAME      the block
 //	used/NAME/TIME   empty: somebody relied on the block at that time
 //	trash/NAME/NODE-RANDOM  the block, while a delete by that node may be under way
+//	trash/NAME/spare-RANDOM the same, of a block that was used beside its tombstone
+//	deleted/NAME     empty, a tombstone: a delete was confirmed lately, and may yet be repeated
 //	cleared/XX/TIME  empty: marks up to that time may be gone, for the names that start with XX
 //	history/FS/HEAD  empty: that file system keeps blocks here, and had come that far
 package bucket
@@ -26,6 +28,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
@@ -171,7 +174,14 @@ func (b *Bucket) Put(ctx context.Context, h format.Hash, block []byte, entry uin
 	if err := b.mark(ctx, h); err != nil {
 		return err
 	}
-	return b.write(ctx, b.key("blocks", h.String()), block, map[string]string{entryField: fmt.Sprint(entry)})
+	var both errgroup.Group
+	both.Go(func() error {
+		return b.addSpare(ctx, h, func(spare string) error { return b.write(ctx, spare, block, nil) })
+	})
+	both.Go(func() error {
+		return b.write(ctx, b.key("blocks", h.String()), block, map[string]string{entryField: fmt.Sprint(entry)})
+	})
+	return both.Wait()
 }
 
 // CameFrom reports whether h is there, and was last put for an entry of the log.
@@ -189,6 +199,9 @@ func (b *Bucket) Claim(ctx context.Context, h format.Hash) (bool, error) {
 	}
 	if err == nil {
 		_, err = b.statBlock(ctx, key)
+	}
+	if err == nil {
+		err = b.addSpare(ctx, h, func(spare string) error { return b.copy(ctx, key, spare) })
 	}
 	if errors.Is(err, blockrpc.ErrMissing) {
 		return false, nil
