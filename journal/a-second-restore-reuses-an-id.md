@@ -1,12 +1,20 @@
-# A second restore can reuse the cluster's id
+# A second restore reused the cluster's id
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed.
 
-**Found by** a review of the limits that the manual states. If nodes that have lost their `membership` restore one backup again, they get the id of the first restore. A node that missed the second has another history under that id.
+**Found by** a review of the limits that the manual states. Nodes that had lost their `membership` restored one backup again, and got the id of the first restore. A node that missed the second brought its history back.
 
-**Cause.** `node restore` runs on each node alone, and all must come to one id. So the id is a function of the backup and of `membership`.
+**Cause.** `node restore` runs on each node alone, and all must come to one id. So the id was a function of the backup and of `membership`, and with that gone both restores have the same inputs.
 
-**Why it stays.** With `membership` gone, the second restore has exactly the inputs of the first, so no such function can tell them apart. A random id would part the nodes of one restore. A mark in the backup fails for a read-only or copied backup.
-It takes a new input: a label that the operator gives every node. That was not built. `node rebuild --backup` draws a random id, and has no such fault.
+**Fix.** Half of the id comes from the backup, and each node draws the other half. Nodes whose logs hold only the seed settle on one id when they meet: the voters on the lowest, and the rest on the one that has a leader.
+Nobody joins a cluster that has worked and has no leader, which is how a node looks that missed the restore. Without `membership` nobody can tell that node that it was left behind, so the logs ask for `node rejoin`.
 
-**Test.** `second-restore-without-membership-reuses-an-id`. It shows the equal ids, and not that the histories then mix.
+| not taken | why |
+| --- | --- |
+| a label that the operator gives every node | It breaks the manual's command, and can be given twice. |
+| the id of the first voter | That may be the one that missed the restore. |
+| a mark in the backup | The backup may be read-only, or a copy. |
+
+**Cost.** Most nodes restart once by themselves after a restore.
+
+**Tests.** `second-restore-without-membership-reuses-an-id`, `TestTheNodesOfARestoreAreSiblingsAndNoIDIsUsedAgain`.

@@ -87,6 +87,7 @@ func (c *Cluster) runBetrayed(ctx context.Context, n int, config node.Config, ne
 	if err != nil {
 		return err
 	}
+	defer door.Close()
 	fmt.Fprintln(started, "listening")
 	running, err := node.Start(config)
 	if err != nil {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -41,7 +42,18 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 			c.applyCuts(n, &network)
 		}
 	}()
+	for ctx.Err() == nil {
+		if err := c.runOnce(ctx, n, &network, started, log); !errors.Is(err, node.ErrRestart) {
+			return err
+		}
+		started = io.Discard
+	}
+	return nil
+}
 
+func (c *Cluster) runOnce(ctx context.Context, n int, network *netcut.Network, started io.Writer, log *slog.Logger) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	genesis, err := os.ReadFile(filepath.Join(c.dir, "genesis"))
 	if err != nil {
 		return err
@@ -54,7 +66,7 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 	if err != nil {
 		return err
 	}
-	mux, err := c.serveProfiles(n)
+	mux, err := c.serveProfiles(ctx, n)
 	if err != nil {
 		return err
 	}
@@ -69,7 +81,7 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 		}
 	}
 	if c.spec.Hostile != nil {
-		return c.runBetrayed(ctx, n, config, &network, mux, started)
+		return c.runBetrayed(ctx, n, config, network, mux, started)
 	}
 	fmt.Fprintln(started, "listening")
 	return serve.Node(ctx, config, mux)
@@ -87,12 +99,13 @@ func (c *Cluster) claim(n int) error {
 	return replaceFile(c.NodePath(n, "pid"), strconv.Itoa(os.Getpid()))
 }
 
-func (c *Cluster) serveProfiles(n int) (*http.ServeMux, error) {
+func (c *Cluster) serveProfiles(ctx context.Context, n int) (*http.ServeMux, error) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	mux := http.NewServeMux()
 	go http.Serve(l, mux)
+	context.AfterFunc(ctx, func() { l.Close() })
 	return mux, replaceFile(c.NodePath(n, "pprof"), l.Addr().String())
 }

@@ -1,16 +1,20 @@
 #!/usr/bin/env bash
-# One backup is restored twice, the second time onto nodes that have lost their membership too. A node misses the second
-# time, and has saves that it gives up. The two clusters must have different ids.
-# Open bug: expected to fail.
+# One backup is restored twice, both times onto nodes that have lost their membership too. A node misses the second
+# time, and has saves that it gives up. The two clusters must have different ids, and their histories must not mix.
 . "$(dirname "$0")/rebuild.bash"
-restore() { local n; for n; do empty $n; "$FG" node restore $T/n$n $T/backup >/dev/null || exit 2; done; }
+all="0 1 2 3 4"
+restore() { local n; for n; do empty $n; rm $T/n$n/membership && "$FG" node restore $T/n$n $T/backup >/dev/null || exit 2; done; }
 id_of() { [ -s $T/n$1/data/cluster ] && od -An -tx1 -j32 -N8 $T/n$1/data/cluster; } # it follows a checksum
-found 0 1 2; start 0 1 2; ready 0 1 2; make_dirs first 1
+found $all; start $all; ready $all; make_dirs first 1
 "$FG" node backup $T/n0 $T/backup >/dev/null || exit 2
-stop_together 0 1 2; restore 0 1 2; start 0 1 2; ready 0 1 2
-make_dirs between 3
-stop_together 0 1 2
-rm $T/n0/membership $T/n1/membership || exit 2
-restore 0 1
-new=$(id_of 0) && old=$(id_of 2) || exit 2
-[ "$new" != "$old" ] || { echo "BUG: two histories have one cluster id"; exit 1; }
+stop_together $all; restore $all; start $all; ready $all
+make_dirs between 3; catch_up 0 1 2 3 4
+stop_together $all; restore 1 2 3 4; start $all
+await "node 1 votes" has 1 node_voter -eq 1
+new=$(id_of 1) && old=$(id_of 0) || exit 2
+[ "$new" != "$old" ] || bug "two histories have one cluster id"
+ada resume $(ada resume) || bug "resume fails"
+await "node 0 is said to be in another cluster" grep -q "node 0 is in another cluster" $T/log1
+rejoin 0; ready $all
+has_dirs first1
+! ada ls /between1 || bug "the histories have mixed"

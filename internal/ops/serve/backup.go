@@ -63,16 +63,16 @@ func (c *Config) Restore(ctx context.Context, dir string, ownShare bool, progres
 		restored := t.folder.Restored(b)
 		plan := rebuild.PlanAlone(restored)
 		seeding := backup.Seeding{Voters: plan.Voters, Known: t.folder.WithRetirements(), Finish: func() error { return t.folder.Enter(plan) }}
-		return seeding, t.checkNoOtherWorks(ctx, plan.Cluster.ID, restored.Known)
+		return seeding, t.checkNoOtherWorks(ctx, plan.Cluster, restored.Known)
 	}
 	return t.Restore(ctx, t.data)
 }
 
-func (t *task) checkNoOtherWorks(ctx context.Context, own rebuild.ID, nodes []format.Node) error {
+func (t *task) checkNoOtherWorks(ctx context.Context, own rebuild.Cluster, nodes []format.Node) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	for _, site := range rebuild.Answering(ctx, wire.NewEndpoint(t.Key, nil), withoutRemoved(nodes)) {
-		if site.Ready && site.Cluster.ID != own {
+		if site.Ready && !own.IsSibling(site.Cluster.ID) {
 			return fmt.Errorf("node %d is in a cluster that works: start this node empty, and it catches up; "+
 				"to go back to the backup, stop every node first", site.Node.ID)
 		}

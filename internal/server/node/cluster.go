@@ -8,12 +8,14 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/rebuild"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
@@ -28,13 +30,15 @@ import (
 // clusterFile is absent from the data of a file system's first cluster.
 const clusterFile = "cluster"
 
-// announceService carries a rebuild.Cluster that has worked, to a node that may be in another.
+// announceService carries a rebuild.Cluster to a node that may be in another.
 const announceService wire.Service = "forkguard1/cluster"
 
-// The kind of its frame says whether that cluster still has a leader.
+// The kind of its frame says how far that cluster has come.
 const (
 	kindHasWorked wire.Kind = iota
-	kindWorks
+	kindWorks               // it still has a leader
+	kindSeeded              // the sender is a voter whose log has only its seed
+	kindBegun               // its log has more, but knows of no commit
 )
 
 const (
@@ -91,7 +95,7 @@ func (n *Node) hasWorkingRival() bool {
 	return heard != nil && time.Since(*heard) < foreignerTime
 }
 
-// announceAll tells the strays which cluster this node is in, once that has worked.
+// announceAll tells the strays which cluster this node is in.
 func (n *Node) announceAll(ctx context.Context) {
 	told := map[format.NodeID]time.Time{}
 	for {
@@ -100,17 +104,33 @@ func (n *Node) announceAll(ctx context.Context) {
 			return
 		case id := <-n.strays:
 			members := *n.members.Load()
-			hasWorked := n.membership.lastWorking().ID == n.cluster.ID
-			if hasWorked && int(id) < len(members) && time.Since(told[id]) > announceEvery {
+			kind, isDue := n.announcement()
+			if isDue && int(id) < len(members) && time.Since(told[id]) > announceEvery {
 				told[id] = time.Now()
-				n.running.Go(func() { n.announce(ctx, members[id]) })
+				n.running.Go(func() { n.announce(ctx, members[id], kind) })
 			}
 		}
 	}
 }
 
+func (n *Node) hasWorked() bool { return n.membership.lastWorking().ID == n.cluster.ID }
+
+func (n *Node) announcement() (_ wire.Kind, isDue bool) {
+	status := n.replica.Load().log.Load().Status()
+	isVoter := slices.Contains(status.Voters, n.self)
+	switch {
+	case n.hasWorked() && status.HasLeader:
+		return kindWorks, true
+	case n.hasWorked():
+		return kindHasWorked, true
+	case n.hasOnlyItsSeed():
+		return kindSeeded, isVoter
+	}
+	return kindBegun, isVoter && status.Commit == raftlog.SeedIndex
+}
+
 // announce gives up at any error. It is called again for as long as the peer calls, or hangs up.
-func (n *Node) announce(ctx context.Context, to format.Node) {
+func (n *Node) announce(ctx context.Context, to format.Node, kind wire.Kind) {
 	ctx, hangUp := context.WithTimeout(ctx, announceTimeout)
 	defer hangUp()
 	conn, err := n.endpoint.Dial(ctx, to.Addr, to.Key, announceService)
@@ -118,10 +138,6 @@ func (n *Node) announce(ctx context.Context, to format.Node) {
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	kind := kindHasWorked
-	if n.replica.Load().log.Load().Status().HasLeader {
-		kind = kindWorks
-	}
 	if conn.Send(kind, &n.cluster) == nil {
 		conn.Recv() // until the peer has read it
 	}
@@ -136,6 +152,12 @@ func (n *Node) hearAnnouncement(conn *wire.Conn) {
 	}
 	last := n.membership.lastWorking()
 	if working.ID == n.cluster.ID || last.Replaces(working.ID) {
+		return
+	}
+	if n.cluster.IsSibling(working.ID) && !working.Replaces(n.cluster.ID) {
+		n.hearSibling(conn.Peer, working.ID, kind)
+	}
+	if kind != kindHasWorked && kind != kindWorks {
 		return
 	}
 	leavesBehind := working.Replaces(n.cluster.ID) && working.ID != last.ID
@@ -174,6 +196,13 @@ func realm(fs format.Hash, cluster rebuild.ID) string {
 	return fmt.Sprintf("fs-%x-%v", sum[:16], cluster)
 }
 
+// clusterOf undoes realm.
+func clusterOf(realm string) rebuild.ID {
+	_, digits, _ := strings.Cut(strings.TrimPrefix(realm, "fs-"), "-")
+	id, _ := strconv.ParseUint(digits, 16, 64)
+	return rebuild.ID(id)
+}
+
 // A foreigner is a member that has been given another genesis, or is in another cluster.
 type foreigner struct {
 	id     format.NodeID
@@ -197,17 +226,15 @@ func (n *Node) isForeign(conn *wire.Conn) bool {
 	if sameFS { // also if it has been removed: nobody calls it then, but it may be one of a quorum of the old cluster
 		offer(n.strays, members[i].ID)
 	}
-	isRival := sameFS && !n.replacesRealm(conn.Realm)
+	cluster := clusterOf(conn.Realm)
+	if sameFS && n.cluster.IsSibling(cluster) { // only its announcement tells whether anything is amiss
+		return true
+	}
+	isRival := sameFS && !n.cluster.Replaces(cluster)
 	if isRival || members[i].State != format.NodeRemoved {
 		n.noteForeigner(&foreigner{members[i].ID, time.Now(), sameFS, isRival})
 	}
 	return true
-}
-
-func (n *Node) replacesRealm(name string) bool {
-	fs := n.membership.fs()
-	isNamed := func(id rebuild.ID) bool { return realm(fs, id) == name }
-	return isNamed(0) || slices.ContainsFunc(n.cluster.Former, isNamed)
 }
 
 // noteForeigner keeps the last, but a rival before any other.

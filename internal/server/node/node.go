@@ -80,6 +80,8 @@ type Node struct {
 	rivalHeard atomic.Pointer[time.Time]
 	// foreignersLogged has, for each message about one, when it was last true.
 	foreignersLogged sync.Map
+	// proposals has, by key, the rebuild.ID that each member was last heard to start under: see hearSibling.
+	proposals sync.Map
 
 	meters    frontend.Meters
 	blocks    *blocks.Store
@@ -280,6 +282,7 @@ func (n *Node) serve(conn *wire.Conn) {
 	}
 	if isNode && conn.Realm == n.endpoint.Realm {
 		n.membership.noteCall(conn.Peer)
+		n.proposals.Store(conn.Peer, n.cluster.ID)
 	}
 	switch {
 	case slices.Contains(frontend.Services, conn.Service):

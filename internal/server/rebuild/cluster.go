@@ -47,16 +47,21 @@ func NewCluster(replaced ...Cluster) Cluster {
 	return Cluster{ID(binary.BigEndian.Uint64(random[:]) | 1), lineage(replaced)}
 }
 
-// RestoredCluster returns the cluster of nodes that each restore a backup with the given head, and cannot
-// agree on a random id. Its id is the first for that head under which no cluster is known to have worked.
+// backupBits are the part of a restored cluster's id that comes from its backup.
+const backupBits ID = 0xffffffff << 32
+
+// RestoredCluster returns the cluster that one node proposes when it restores a backup with the given head. Nothing that it
+// has tells one restore from the next, so half of the id is random. The nodes settle on one of their ids when they meet.
 func RestoredCluster(head format.Head, lastWorking Cluster) Cluster {
-	former := lineage([]Cluster{lastWorking})
-	for sum := format.BlockHash(codec.Encode(&head)); ; sum = format.BlockHash(sum[:]) {
-		id := ID(binary.BigEndian.Uint64(sum[:]) | 1)
-		if !slices.Contains(former, id) {
-			return Cluster{id, former}
-		}
-	}
+	c := NewCluster(lastWorking)
+	sum := format.BlockHash(codec.Encode(&head))
+	c.ID = c.ID&^backupBits | ID(binary.BigEndian.Uint64(sum[:]))&backupBits
+	return c
+}
+
+// IsSibling reports whether other was restored from the same backup as c, and is not known to be of an earlier restore.
+func (c Cluster) IsSibling(other ID) bool {
+	return other != c.ID && other&backupBits == c.ID&backupBits && !c.Replaces(other)
 }
 
 func lineage(clusters []Cluster) (ids []ID) {

@@ -25,20 +25,25 @@ func TestAClusterReplacesAllThatCameBeforeItAndNoOther(t *testing.T) {
 	}
 }
 
-func TestNodesAgreeOnTheIDOfARestoreAndNeverUseItAgain(t *testing.T) {
+func TestTheNodesOfARestoreAreSiblingsAndNoIDIsUsedAgain(t *testing.T) {
 	heads := []format.Head{{Size: 5}, {Size: 6}}
 	seen := map[ID]bool{0: true}
 	var last Cluster
 	for i := range 6 {
-		next := RestoredCluster(heads[i%2], last)
-		if seen[next.ID] || !next.Replaces(last.ID) || next.ID != RestoredCluster(heads[i%2], last).ID {
-			t.Fatalf("restore %d makes %v of %v", i, next, last)
+		next, forgetful := RestoredCluster(heads[i%2], last), RestoredCluster(heads[i%2], Cluster{})
+		if seen[next.ID] || seen[forgetful.ID] || !next.Replaces(last.ID) {
+			t.Fatalf("restore %d makes %v and %v of %v", i, next, forgetful, last)
 		}
-		seen[next.ID] = true
+		if !next.IsSibling(forgetful.ID) || !forgetful.IsSibling(next.ID) {
+			t.Error("a node that has lost its membership is no sibling of the others")
+		}
+		for _, id := range append(next.Former, RestoredCluster(heads[1-i%2], last).ID) {
+			if next.IsSibling(id) {
+				t.Errorf("restore %d could join %v, which is earlier or of another backup", i, id)
+			}
+		}
+		seen[next.ID], seen[forgetful.ID] = true, true
 		last = next
-	}
-	if RestoredCluster(heads[0], NewCluster()).ID != RestoredCluster(heads[0], Cluster{}).ID {
-		t.Error("a node that has lost its membership comes to another id")
 	}
 }
 

@@ -191,10 +191,6 @@ func (s *Survey) PlanFromBackup(onto format.Node, backup Report) error {
 // PlanAlone returns the plan that each of a backup's nodes comes to by itself, when it restores that backup.
 func PlanAlone(backup Report) Plan {
 	cluster := RestoredCluster(backup.Head, backup.LastWorking)
-	members := slices.DeleteFunc(slices.Clone(backup.Listed), func(n format.Node) bool { return n.State == format.NodeRemoved })
-	if len(members) == 1 {
-		cluster = NewCluster(backup.LastWorking)
-	}
 	return Plan{cluster, backup.Head, backup.Policy, backup.Listed, backup.present(), raftlog.FirstVoters(backup.Listed), nil}
 }
 
