@@ -129,7 +129,7 @@ func (e *NotRemovedError) Error() string {
 const lossGrace = 5 * time.Second
 
 // RemoveNode drains a node, and removes it once every block has been counted on the nodes that stay,
-// or in the object store. A node that is up must also have handed over all that it had, and its vote.
+// or in the object store. A node whose disk works must also have handed over all that it had, and its vote.
 // It fails with a [*NotRemovedError] if blocks are lost, or ctx ends first. For administrators.
 func (c *Client) RemoveNode(ctx context.Context, r Removal) error {
 	policy, err := c.Policy(ctx) // the node may be new to this device
@@ -160,7 +160,7 @@ func (c *Client) awaitCounted(ctx context.Context, r Removal) error {
 	for rest := time.Duration(0); pause(ctx, rest); {
 		rest = 250 * time.Millisecond
 		statuses := c.Nodes(ctx)
-		i := slices.IndexFunc(statuses, func(n NodeStatus) bool { return int(n.ID) == r.Node && n.Up })
+		i := slices.IndexFunc(statuses, func(n NodeStatus) bool { return int(n.ID) == r.Node && n.Up && !n.CannotDrain })
 		isUp := i >= 0
 		if isUp && !statuses[i].Drained {
 			refusal.Reason = "it has yet to hand over its blocks or its vote"

@@ -37,6 +37,7 @@ type NodeStatus struct {
 	Vouched              uint64 // how much of that enough users have vouched for
 	Sessions             uint32
 	Drained              bool   // it is leaving, and others have its blocks and its vote
+	CannotDrain          bool   // its disk hangs or fails, and no other node needs its history
 	Trouble              string // what an operator should know, if anything
 	DiskTotal, DiskFree  uint64 // in bytes, of the disk that holds its data
 	Refilled             bool   // since its start, every other node has sent it its share of the blocks
@@ -56,6 +57,7 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Vouched)
 	codec.Uint(c, &s.Sessions)
 	c.Bool(&s.Drained)
+	c.Bool(&s.CannotDrain)
 	c.String(&s.Trouble, 1024)
 	codec.Uint(c, &s.DiskTotal)
 	codec.Uint(c, &s.DiskFree)

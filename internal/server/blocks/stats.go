@@ -12,6 +12,7 @@ type Stats struct {
 	Full          bool  // the disk is down to its reserve, or IndexFull
 	IndexFull     bool  // the index of the blocks has all the memory that it may have
 	Drained       bool  // this node is leaving, and others now hold all that it had
+	DiskHangs     bool  // see hungAfter
 	Refilling     bool  // other nodes may hold blocks that this one owns and lacks
 	OtherStore    bool  // its bucket or prefix is not that of most nodes, so it uploads nothing
 	LastWithS3    bool  // it is leaving, and cannot be drained until an active node has S3
@@ -37,6 +38,7 @@ func (s *Store) Stats() Stats {
 	return Stats{
 		Blocks: blocks, Bytes: bytes, Full: s.diskFull(), NodesDown: s.down(),
 		Drained:      s.drained(blocks),
+		DiskHangs:    s.writes.hang(),
 		IndexFull:    s.indexFull(),
 		OtherStore:   s.remote != nil && s.remote.comparison.outvoted.Load(),
 		LastWithS3:   s.lastWithS3(),

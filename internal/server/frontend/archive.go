@@ -90,12 +90,12 @@ func (f *Frontend) archiveCall(guest *Caller, kind wire.Kind, request []byte) (c
 
 func (f *Frontend) status() *wire.NodeStatus {
 	order, stats := f.Log.Status(), f.Stats()
-	drained, trouble := f.Condition()
+	drained, cannotDrain, trouble := f.Condition()
 	total, free := f.Disk()
 	status := &wire.NodeStatus{
 		ID: f.Self, Ready: order.Ready, Leader: order.Leader, Voter: order.Voter,
 		Size: stats.Size, Vouched: stats.Vouched, Sessions: uint32(stats.Sessions),
-		Drained: drained, Trouble: trouble, DiskTotal: total, DiskFree: free,
+		Drained: drained, CannotDrain: cannotDrain, Trouble: trouble, DiskTotal: total, DiskFree: free,
 		Refilled: f.Blocks.Refilled(), MadeUpFor: f.Blocks.MadeUpFor(),
 	}
 	if f.Census != nil {

@@ -388,6 +388,10 @@ func (s Stats) Drained() bool {
 	return s.Blocks.Drained && !s.History.Needed && !slices.Contains(s.Log.Voters, s.ID)
 }
 
+func (s Stats) cannotDrain() bool {
+	return (s.Blocks.DiskHangs || s.Log.DiskFails) && !s.History.Needed && !s.Blocks.LastWithS3
+}
+
 // Ready reports whether the node serves, and could take the place of another that is lost.
 func (s Stats) Ready() bool {
 	return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore && !s.History.Fetching()
@@ -400,6 +404,9 @@ func (s Stats) Trouble() string {
 	}
 	if s.Blocks.LastWithS3 {
 		return strings.TrimSuffix("it cannot drain until an active node answers that has [s3]; give all nodes the same [s3]; "+s.Log.Trouble, "; ")
+	}
+	if s.Blocks.DiskHangs {
+		return cmp.Or(s.Log.Trouble, "its disk hangs, so the other nodes do without it")
 	}
 	if s.Blocks.IndexFull {
 		return strings.TrimSuffix("it has as many blocks as its memory allows, and takes more once some have been freed; "+s.Log.Trouble, "; ")

@@ -143,7 +143,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 		TreeMemory: n.config.TreeMemory,
 		CatchUp:    r.markers.catchUp,
 		Broadcast:  func(news frontend.PeerMsg) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
-		Condition:  func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
+		Condition:  func() (bool, bool, string) { s := n.Stats(); return s.Drained(), s.cannotDrain(), s.Trouble() },
 		Disk:       n.disk,
 		WithBlocks: n.withBlocks,
 	})

@@ -119,6 +119,7 @@ type Status struct {
 	Voter     bool
 	Ready     bool // caught up since its start, and in touch with a leader
 	Stopped   bool // for good: only a restart brings it back
+	DiskFails bool // a write has failed, or hangs
 	Surveyed  bool // it is about to vote, as no voter that it knows of has a newer history than it has heard of
 	Term      uint64
 	Commit    uint64
@@ -309,6 +310,7 @@ func (l *Log) publishStatus() {
 		Voter:     l.rejoin.trusted && l.voters.has(l.cfg.Self),
 		Ready:     l.leader.known && l.caughtUp() && l.rejoin.level && !l.audit.owed && !l.disk.failing && l.ctx.Err() == nil,
 		Stopped:   l.refusal != "",
+		DiskFails: l.disk.failing,
 		Surveyed:  l.rejoin.surveyed > 0 && !l.rejoin.trusted && !l.leader.known,
 		Term:      l.leader.term,
 		Commit:    l.hard.commit,

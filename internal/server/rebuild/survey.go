@@ -207,6 +207,9 @@ func (r Report) present() []format.Node {
 
 func (s *Survey) makePlan(source format.Node, has Report) error {
 	nodes := has.present()
+	if s.Source != nil && int(source.ID) >= len(nodes) { // it was catching up, and votes until another node has its ledger
+		nodes = append(nodes, has.Known[min(len(nodes), len(has.Known)):]...)
+	}
 	left := []format.Node{source}
 	replaced := []Cluster{has.LastWorking}
 	for _, site := range s.Sites {
