@@ -60,6 +60,14 @@ func (r *Root) AddNode(ctx context.Context, info NodeInfo) (int, error) {
 	return slices.IndexFunc(c.nodes(), same), err
 }
 
+// KnownNodes returns those of the newest policy that this device has seen. It asks no server.
+func (c *Client) KnownNodes() []Node {
+	if policy := c.device.KnownPolicy(); policy != nil {
+		return publicPolicy(policy).Nodes
+	}
+	return nil
+}
+
 // SetNodeState drains a node, makes it active again or removes it. Remove a
 // node that works only once it has drained. For administrators.
 func (c *Client) SetNodeState(ctx context.Context, id int, state NodeState) error {

@@ -36,7 +36,7 @@ stop_together 0 5
 rm -rf $T/n0 $C/users/ada; mv $T/before/n0 $T/n0; mv $T/before/ada $C/users/ada
 
 put_back n5
-start 1 2 3 4 5; ready 1 2 3 4 5
+start 0 1 2 3 4 5; ready 0 1 2 3 4 5; stop 0
 make_dirs late 3
 catch_up 5 1 2 3 4
 stop_together 1 2 3 4 5

@@ -31,6 +31,7 @@ const (
 	KindHaveRemote                         // Names -> Presence: which are in this node's object store? It is no use of them.
 	KindRescue                             // Names: put on this node's disk those that are in its caches
 	KindSizes                              // Names -> Sizes: how large are those on this node's disk? It is no use of them.
+	KindSeesProbe                          // format.Hash -> Presence: is the caller's probe in this node's object store?
 )
 
 const (
@@ -147,7 +148,7 @@ type Pong struct {
 	Full       bool   // its disk is down to the reserve
 	Free       uint64 // bytes on its disk
 	CutOff     bool   // it takes no part in the log
-	StartedOld bool   // its disk had gone back when it started
+	StartedOld bool   // its disk had gone back when it started, and has not been refilled
 }
 
 func (p *Pong) Code(c *codec.Coder) {

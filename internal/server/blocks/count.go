@@ -43,6 +43,8 @@ type Counter struct {
 	withS3  []*format.Node   // the active ones first
 	listed  []wire.ShortHash // what was in the object store at the start, sorted
 
+	oneZoneHasS3 bool // so the object store could not be read without that zone
+
 	mu     sync.Mutex
 	absent map[format.NodeID]bool // have failed a call, and are not waited for again
 }
@@ -77,11 +79,14 @@ func (s *Store) newCounter(ctx context.Context) (*Counter, error) {
 		}
 	}
 	asking.Wait()
+	var readers spread
 	for i, n := range nodes {
 		if stores[i] != (format.Hash{}) {
 			c.withS3 = append(c.withS3, n)
+			readers = readers.with(n)
 		}
 	}
+	c.oneZoneHasS3 = c.members.isInOneZone(readers)
 	return c, ctx.Err()
 }
 
@@ -143,7 +148,7 @@ func (c *Counter) Count(ctx context.Context, hs []format.Hash) (health []Health,
 		}
 		blocks := make([]countedBlock, len(batch))
 		for i, h := range batch {
-			if _, listed := slices.BinarySearch(c.listed, wire.Shorten(h)); listed || c.store.IsPurged(h) {
+			if _, listed := slices.BinarySearch(c.listed, wire.Shorten(h)); listed && !c.oneZoneHasS3 || c.store.IsPurged(h) {
 				blocks[i].health = Whole
 			} else {
 				blocks[i] = countedBlock{hash: h, unasked: c.members.placement.Rank(h)}
@@ -244,9 +249,13 @@ func (c *Counter) askObjectStore(ctx context.Context, blocks []countedBlock) err
 			return fmt.Errorf("looking for blocks in the object store: %w", err)
 		}
 		for i, b := range share {
-			if held[i] && through.State == format.NodeActive {
+			switch {
+			case !held[i]:
+			case c.oneZoneHasS3:
+				b.health = max(b.health, InOneZone)
+			case through.State == format.NodeActive:
 				b.health = Whole
-			} else if held[i] {
+			default:
 				b.health = Short
 			}
 		}

@@ -21,6 +21,8 @@ const (
 	// A pass spends this many rests on strays, and then puts the others off. A
 	// replay of the log makes thousands, and new blocks must not wait for those.
 	strayTime = 3
+	// blindRests is for how many rests no receipt is checked, once the store has failed a check.
+	blindRests = 30
 )
 
 // release notes an upload that began after an entry, and drops the block unless
@@ -148,7 +150,13 @@ func (s *Store) dispatch(batch []*outgoing, strays bool) error {
 	for _, b := range batch {
 		switch {
 		case b.kept > 0 && b.uploaded >= b.kept:
-			b.gone = s.release(b.Info, b.uploaded)
+			group.Go(func() error {
+				if s.isMissingThere(ctx, b.Hash) {
+					return s.send(ctx, b)
+				}
+				b.gone = ctx.Err() == nil && s.release(b.Info, b.uploaded)
+				return nil
+			})
 		case b.leave, b.stray() && (!strays || s.fresh(b)):
 		case s.pace(ctx, b.Size+readCost) == nil:
 			group.Go(func() error { return s.send(ctx, b) })
@@ -159,6 +167,20 @@ func (s *Store) dispatch(batch []*outgoing, strays bool) error {
 		s.remote.failing.Store(true)
 	}
 	return errors.Join(err, s.ctx.Err())
+}
+
+// isMissingThere checks a receipt, which may be for another store, or for an object that has been lost since.
+// A node that cannot look goes by the receipt, or its disk would fill.
+func (s *Store) isMissingThere(ctx context.Context, h format.Hash) bool {
+	failed := s.remote.lookFailed.Load()
+	if failed != nil && time.Since(*failed) < blindRests*s.timing.repairGap || s.remote.comparison.outvoted.Load() {
+		return false
+	}
+	isThere, err := s.remote.Has(ctx, h)
+	if err != nil && ctx.Err() == nil {
+		s.remote.lookFailed.Store(new(time.Now()))
+	}
+	return err == nil && !isThere
 }
 
 // fresh reports whether the other owners may not have applied a block's entry yet.

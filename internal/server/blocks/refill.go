@@ -148,6 +148,9 @@ func (s *Store) endRefill() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.over = r.request == request && request.Members == s.members.Load().digest
+	if r.over {
+		r.startedOld.Store(false)
+	}
 	if r.over && r.emptied {
 		r.emptied = false
 		s.fs.Remove(s.emptiedPath()) // if it stays, the next start is only more careful

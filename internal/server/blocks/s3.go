@@ -35,6 +35,7 @@ type remote struct {
 	recorded atomic.Pointer[bucket.Record] // the last that this node wrote
 
 	comparison storeComparison
+	lookFailed atomic.Pointer[time.Time] // see isMissingThere
 
 	directUploads *semaphore.Weighted // for latecomers
 }
@@ -188,7 +189,7 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	// The calendar may have been changed since unusedSince was read from it.
 	now := time.Now()
 	jump := now.Round(0).Sub(unusedSince.Round(0)) - now.Sub(unusedSince)
-	unusedSince = unusedSince.Add(jump.Truncate(time.Second))
+	unusedSince = unusedSince.Add(jump.Truncate(time.Second) - s.timing.markError)
 	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince, Skew: skew}
 	sweep.DeleteLife = s.timing.deleteLife
 	sweep.LocalTrash = &s.remote.trash

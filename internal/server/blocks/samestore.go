@@ -4,30 +4,43 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
 // Owners drop their copies of a block once one of them has uploaded it. If that one was given another
-// bucket or prefix, the block would go with it. So a node uses its object store only if it is that of most nodes.
+// endpoint, bucket or prefix, the block would go with it. So a node uses its object store only if it is that of most nodes.
 
 // compareEvery is how many pings pass between comparisons.
 const compareEvery = 4
 
-var errOtherStore = fmt.Errorf("%w: this node's bucket or prefix is not that of most nodes", blockrpc.ErrBackend)
+var (
+	errOtherStore = fmt.Errorf("%w: this node's endpoint, bucket or prefix is not that of most nodes", blockrpc.ErrBackend)
+	errUncompared = fmt.Errorf("%w: no other node has said yet which store it uses", blockrpc.ErrBackend)
+)
 
 // A storeComparison is what the other nodes have last said of their object stores.
 type storeComparison struct {
 	mu       sync.Mutex
 	view     atomic.Pointer[membership] // whose nodes were asked
 	outvoted atomic.Bool
+	answered atomic.Bool                // by any node, since the start
+	probed   sync.Map                   // from a format.NodeID to its probeResult
 	shared   atomic.Pointer[membership] // the last in which another active node had S3
 }
 
-// storeName is zero without S3. It leaves out the endpoint, since one store may have several.
+// A probeResult holds until that node restarts.
+type probeResult struct {
+	generation uint64
+	isSeen     bool
+}
+
+// storeName is zero without S3. It leaves out the endpoint, since one store may have several: see probe.
 func (s *Store) storeName() format.Hash {
 	if s.S3 == nil {
 		return format.Hash{}
@@ -61,9 +74,12 @@ func (s *Store) anotherHasS3(ctx context.Context) bool {
 // checkSameStore waits for other nodes only if they have not been asked since the list of nodes changed.
 func (s *Store) checkSameStore() error {
 	c := &s.remote.comparison
-	if c.view.Load() != s.members.Load() {
+	isStale := func() bool {
+		return c.view.Load() != s.members.Load() || !c.answered.Load() && s.down() < len(s.members.Load().others)
+	}
+	if isStale() {
 		c.mu.Lock()
-		if c.view.Load() != s.members.Load() {
+		if isStale() {
 			s.compareStores()
 		}
 		c.mu.Unlock()
@@ -71,7 +87,15 @@ func (s *Store) checkSameStore() error {
 	if c.outvoted.Load() {
 		return errOtherStore
 	}
+	if s.isUncompared() {
+		return errUncompared
+	}
 	return nil
+}
+
+// isUncompared reports whether the node has started before all others. A sole voter goes on without them.
+func (s *Store) isUncompared() bool {
+	return !s.remote.comparison.answered.Load() && len(s.members.Load().others) > 0 && s.CutOff != nil && s.CutOff()
 }
 
 func (s *Store) compareStoresAgain() {
@@ -85,7 +109,8 @@ func (s *Store) compareStores() {
 	ctx, cancel := context.WithTimeout(s.ctx, 4*s.timing.ping)
 	defer cancel()
 	v, own := s.members.Load(), s.storeName()
-	var same, different, none atomic.Int64
+	var different, none atomic.Int64
+	sameName := make(chan format.Node, len(v.others))
 	var asking sync.WaitGroup
 	for _, n := range v.others {
 		asking.Go(func() {
@@ -99,18 +124,74 @@ func (s *Store) compareStores() {
 			case name == format.Hash{}:
 				none.Add(1)
 			case name == own:
-				same.Add(1)
+				sameName <- n
 			default:
 				different.Add(1)
 			}
 		})
 	}
 	asking.Wait()
-	c := &s.remote.comparison
-	if same.Load()+different.Load()+none.Load() > 0 || c.view.Load() != v { // silence alone lifts no verdict
-		c.outvoted.Store(different.Load() > same.Load())
+	close(sameName)
+	var alike []format.Node
+	for n := range sameName {
+		alike = append(alike, n)
 	}
+	elsewhere := s.probe(alike)
+	c := &s.remote.comparison
+	isAnswered := len(alike) > 0 || different.Load()+none.Load() > 0
+	if isAnswered || c.view.Load() != v { // silence alone lifts no verdict
+		c.outvoted.Store(int(different.Load())+elsewhere > len(alike)-elsewhere)
+	}
+	c.answered.CompareAndSwap(false, isAnswered)
 	c.view.Store(v)
+}
+
+// probe returns how many of some nodes do not see an object that this one has written. If either store fails, it asks again next time.
+func (s *Store) probe(nodes []format.Node) (elsewhere int) {
+	results := &s.remote.comparison.probed
+	due := slices.DeleteFunc(slices.Clone(nodes), func(n format.Node) bool {
+		result, _ := results.Load(n.ID)
+		return result == probeResult{s.generationOf(&n), true}
+	})
+	if len(due) == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 4*s.timing.ping)
+	defer cancel()
+	s.remote.WithProbe(ctx, func(name format.Hash) {
+		var asking sync.WaitGroup
+		for _, n := range due {
+			asking.Go(func() {
+				var seen blockrpc.Presence
+				generation := s.generationOf(&n)
+				if s.pool.Call(ctx, &n, blockrpc.KindSeesProbe, 0, &name, &seen) == nil && len(seen.Held) == 1 {
+					results.Store(n.ID, probeResult{generation, seen.Held[0]})
+				}
+			})
+		}
+		asking.Wait()
+	})
+	for _, n := range due {
+		if result, isKnown := results.Load(n.ID); isKnown && !result.(probeResult).isSeen {
+			elsewhere++
+		}
+	}
+	return elsewhere
+}
+
+// seesProbe gives an empty answer if the store gives none in time, so that the caller does not take this node for down.
+func (s *Store) seesProbe(request []byte) (*blockrpc.Presence, error) {
+	var name format.Hash
+	answer := new(blockrpc.Presence)
+	if err := codec.Decode(request, &name); err != nil || s.remote == nil {
+		return answer, err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 2*s.timing.ping)
+	defer cancel()
+	if isSeen, err := s.remote.HasProbe(ctx, name); err == nil {
+		answer.Held = []bool{isSeen}
+	}
+	return answer, nil
 }
 
 // lastWithS3 reports whether this node is leaving, and has asked in vain for an active one with S3.

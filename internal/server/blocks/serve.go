@@ -56,7 +56,7 @@ var (
 // nodesOnly are the calls about one node's disk. They take the caller's word for
 // when a block was used.
 var nodesOnly = []wire.Kind{
-	blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore,
+	blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore, blockrpc.KindSeesProbe,
 	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes,
 }
 
@@ -152,6 +152,8 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 		return new(s.answerRefill(refill)), nil
 	case blockrpc.KindStore:
 		return new(s.storeName()), nil
+	case blockrpc.KindSeesProbe:
+		return s.seesProbe(request)
 	case blockrpc.KindBackpressure:
 		if s.Pressure == nil {
 			return new(blockrpc.Strained), nil

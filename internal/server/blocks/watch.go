@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
@@ -21,11 +22,12 @@ type timing struct {
 	review     time.Duration // between rounds of repair that nothing called for
 	behind     time.Duration // of waiting for the object store, before saves go there directly
 	deleteLife time.Duration // see bucket.Sweep
+	markError  time.Duration // see bucket.MarkError
 }
 
 var usualTiming = timing{
 	ping: 500 * time.Millisecond, dead: time.Minute, repairGap: time.Second, scrub: 24 * time.Hour, review: time.Hour,
-	behind: 8 * time.Second, deleteLife: 24 * time.Hour,
+	behind: 8 * time.Second, deleteLife: 24 * time.Hour, markError: bucket.MarkError,
 }
 
 // A watcher pings the other nodes, and calls for repair when one of them falls silent, dies,
@@ -120,6 +122,15 @@ func (s *Store) silent(n *format.Node) bool {
 	defer s.watcher.mu.Unlock()
 	h := s.watcher.peers[n.ID]
 	return h != nil && h.silent
+}
+
+func (s *Store) generationOf(n *format.Node) uint64 {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	if h := s.watcher.peers[n.ID]; h != nil {
+		return h.generation
+	}
+	return 0
 }
 
 // justGone counts the silent nodes that may well be restarting, or paused.

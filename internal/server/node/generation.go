@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/server/rebuild"
@@ -32,6 +33,8 @@ type generations struct {
 	newest        generation
 	wentBack      bool   // and the node has not caught up since
 	commit        uint64 // the log's, at the last count
+
+	keyFolderFails atomic.Bool // any goroutine may read this
 }
 
 func (n *Node) openGenerations() *generations {
@@ -58,14 +61,19 @@ func (g *generations) count(commit uint64) error {
 		return err
 	}
 	g.wentBack = false
-	g.commit = commit
-	return durable.WriteFile(g.byKey, seal(&g.newest))
+	err := durable.WriteFile(g.byKey, seal(&g.newest))
+	g.keyFolderFails.Store(err != nil)
+	if err == nil {
+		g.commit = commit
+	}
+	return err
 }
 
-// countGeneration leaves data that has gone back behind until the node has caught up.
+// countGeneration leaves data that has gone back behind until the node has caught up, and has its blocks.
 func (r *replica) countGeneration() {
 	g, status := r.generations, r.log.Load().Status()
-	if status.Commit == g.commit || status.Stopped || g.wentBack && !status.Ready {
+	isStillOld := g.wentBack && (!status.Ready || r.node.blocks.Stats().Refilling)
+	if status.Commit == g.commit || status.Stopped || isStillOld {
 		return
 	}
 	if err := g.count(status.Commit); err != nil {

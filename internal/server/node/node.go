@@ -381,6 +381,8 @@ type Stats struct {
 	History  HistoryStats
 	// CollectionFailing says that the last round of garbage collection failed.
 	CollectionFailing bool
+	// KeyFolderFails says that the node could not record a change of voters.
+	KeyFolderFails bool
 }
 
 // Drained reports whether the node is leaving, and others have its blocks, its history and its vote.
@@ -394,13 +396,13 @@ func (s Stats) cannotDrain() bool {
 
 // Ready reports whether the node serves, and could take the place of another that is lost.
 func (s Stats) Ready() bool {
-	return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore && !s.History.Fetching()
+	return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore && !s.History.Fetching() && !s.KeyFolderFails
 }
 
 // Trouble says what keeps the node from its work, or nothing.
 func (s Stats) Trouble() string {
 	if s.Blocks.OtherStore {
-		return strings.TrimSuffix("its S3 bucket or prefix is not that of most nodes, so it uploads nothing; give all nodes the same [s3]; "+s.Log.Trouble, "; ")
+		return strings.TrimSuffix("its S3 endpoint, bucket or prefix is not that of most nodes, so it uploads nothing; give all nodes the same [s3]; "+s.Log.Trouble, "; ")
 	}
 	if s.Blocks.LastWithS3 {
 		return strings.TrimSuffix("it cannot drain until an active node answers that has [s3]; give all nodes the same [s3]; "+s.Log.Trouble, "; ")
@@ -413,6 +415,9 @@ func (s Stats) Trouble() string {
 	}
 	if s.Blocks.Full {
 		return strings.TrimSuffix("its disk is full, and it goes on by itself once there is room; "+s.Log.Trouble, "; ")
+	}
+	if s.KeyFolderFails {
+		return cmp.Or(s.Log.Trouble, "it cannot write to the folder with its key, so it would stop at the next change of voters; give that disk room")
 	}
 	if s.Log.Ready && s.Blocks.Refilling {
 		return strings.TrimSuffix("it serves, but the other nodes have yet to send it the blocks that it may lack, so replace no other disk for now; "+s.Log.Trouble, "; ")
@@ -446,7 +451,7 @@ func (n *Node) Stats() Stats {
 	case status.Ready:
 		status.Trouble = cmp.Or(status.Trouble, history.trouble(), n.zoneTrouble())
 	}
-	return Stats{n.self, status, b.frontend.Stats(), n.blocks.Stats(), history, b.collector.Failing.Load()}
+	return Stats{n.self, status, b.frontend.Stats(), n.blocks.Stats(), history, b.collector.Failing.Load(), r.generations.keyFolderFails.Load()}
 }
 
 // Close hands over what it can and stops.

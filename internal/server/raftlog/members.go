@@ -236,7 +236,7 @@ func (l *Log) reconcile() {
 			return hasSpare || len(l.voters.ids) == 4
 		}
 		isSettled := l.ticks-max(l.leader.heard, l.leader.changed) > staleTicks // so no learner's report is still to come
-		if isSettled && len(keepers) == len(l.voters.ids) && !zones.survivesAnyLoss(l.voters.ids) && zones.survivesAnyLoss(rest) {
+		if isSettled && len(keepers) == len(l.voters.ids) && zones.isSaferWithout(l.voters.ids, id) {
 			return true
 		}
 		return zones.isOverLimit(keepers, id) && (hasSpare || len(keepers) > zones.seats)

@@ -73,6 +73,13 @@ func (z zoneLayout) survivesAnyLoss(voters []format.NodeID) bool {
 	return z.spreads && !slices.ContainsFunc(voters, hasHalf)
 }
 
+// isSaferWithout reports whether taking a vote lets the log outlast any zone, or brings a zone nearer to needing another for a quorum.
+func (z zoneLayout) isSaferWithout(voters []format.NodeID, id format.NodeID) bool {
+	rest := without(voters, id)
+	needsOthersSooner := z.crowding(rest) < z.crowding(voters) && z.inZoneOf(id, voters) < len(voters)
+	return needsOthersSooner || !z.survivesAnyLoss(voters) && z.survivesAnyLoss(rest)
+}
+
 // mayAdd reports whether spare is to get a vote now. Between three voters and five, a zone may have two of four.
 // That step is taken only if the next can follow at once: a fifth voter, or the removal of the one that spare replaces.
 func (z zoneLayout) mayAdd(spare format.NodeID, voters, keepers, candidates []format.NodeID) bool {

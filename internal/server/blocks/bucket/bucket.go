@@ -7,6 +7,7 @@
 //	trash/NAME/spare-RANDOM the same, of a block that was used beside its tombstone
 //	deleted/NAME     empty, a tombstone: a delete was confirmed lately, and may yet be repeated
 //	cleared/XX/TIME  empty: marks up to that time may be gone, for the names that start with XX
+//	probe/RANDOM     empty, for a moment: a node asks whether the others see it
 //	history/FS/HEAD  empty: that file system keeps blocks here, and had come that far
 package bucket
 

@@ -1,0 +1,26 @@
+package bucket
+
+import (
+	"context"
+	"crypto/rand"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// WithProbe calls use while the bucket has an object that no other has, not even a copy of it.
+func (b *Bucket) WithProbe(ctx context.Context, use func(name format.Hash)) error {
+	var name format.Hash
+	rand.Read(name[:])
+	key := b.key("probe", name.String())
+	if err := b.write(ctx, key, nil, nil); err != nil {
+		return err
+	}
+	use(name)
+	return b.remove(ctx, key)
+}
+
+// HasProbe looks for another node's.
+func (b *Bucket) HasProbe(ctx context.Context, name format.Hash) (bool, error) {
+	_, err := b.stat(ctx, b.key("probe", name.String()))
+	return err == nil, unlessGone(err)
+}
