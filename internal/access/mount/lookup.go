@@ -62,6 +62,10 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 	}
 	// A draft may have kept n at its old version.
 	err = f.settleName(ctx, dir, name)
+	if err == nil && f.isEclipsed(n) {
+		f.Forget(n.id, 1)
+		return f.answerLookup(ctx, who, asked, out)
+	}
 	if err == nil {
 		err = f.withFreshPages(ctx, n, func() {
 			n.fillEntry(out)
@@ -166,7 +170,7 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 	}
 	var n *node
 	switch {
-	case same && (found.info.IsDir() || named.draft != nil):
+	case same && (found.info.IsDir() || named.draft != nil && !named.eclipse.lasts):
 		n = named
 	case !found.info.IsDir():
 		n, err = f.nodeForFile(&found, named)
@@ -196,10 +200,13 @@ func (f *fileSystem) readName(ctx context.Context, found *finding) (err error) {
 	fetch := f.unopened.Load() < 8
 	found.fromView = f.At == nil && f.snapshot.usable()
 	found.info, found.path, err = f.readIn(ctx, f.source, found.dir, found.name, fetch)
-	if err == nil && found.fromView && needsConfirming(found.info) {
+	if err == nil && found.fromView && f.needsConfirming(found) {
 		shown := found.info
 		found.info, found.path, err = f.readIn(ctx, f.planned, found.dir, found.name, false)
 		found.fromView = shown != nil // A file that leaves this name before it is opened is not followed either.
+		if isSameDir(shown, found.info) {
+			found.info = shown // What has changed below it is not shown, so the view lasts.
+		}
 		f.expireIfChanged(shown, found.info)
 	}
 	if found.info != nil && found.info.Mode.IsRegular() {
@@ -256,7 +263,7 @@ func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err e
 func (f *fileSystem) rank(n *node, found *finding) int {
 	info := found.info
 	switch {
-	case n.refused, n.appendsStuck, n.stranded, f.isFollowedLog(n), fileType(&n.info) != fileType(info):
+	case n.refused, n.appendsStuck, n.eclipse.lasts, n.stranded, f.isFollowedLog(n), fileType(&n.info) != fileType(info):
 		return 0
 	case n.draft != nil:
 		return 3

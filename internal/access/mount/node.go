@@ -30,8 +30,10 @@ type node struct {
 	// lock is held to use draft's bytes, and to change or move the entry.
 	lock mutex
 	// These are guarded by lock.
-	synchronous bool  // the save under way is for a write with O_SYNC, and may not be deferred
-	inDoubt     error // why nobody can tell whether the draft was saved, so that it must not be again
+	synchronous bool         // the save under way is for a write with O_SYNC, and may not be deferred
+	inDoubt     error        // why nobody can tell whether the draft was saved, so that it must not be again
+	splitsCall  bool         // the save under way may fall between two parts of an append
+	endLock     *client.Lock // is held until that append is saved whole: see parts.go
 
 	// The rest is guarded by fileSystem.mu.
 	place
@@ -63,6 +65,7 @@ type node struct {
 	appended         bool         // the draft holds appended bytes, and nothing else
 	appendsStuck     bool         // their save has failed, so lookups get a node without them
 	passedBy         *client.Info // a version other than the draft's base, which a read has found since
+	eclipse          eclipse      // see look.go
 	ticket           *ticket      // its last deferred change
 	lastSave         *ticket      // and the last that had its contents
 	timer            *time.Timer  // will save them
@@ -82,6 +85,7 @@ type node struct {
 	extended   bool // it has, whether or not a program has seen that
 	watched    bool // see watchEnd
 	lastCall   callState
+	lastCaller uint32 // its thread
 
 	pages       pageState
 	kernelSize  sizeBounds
