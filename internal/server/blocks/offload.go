@@ -70,6 +70,7 @@ func (s *Store) offload() bool {
 	if err = errors.Join(err, s.disk.Compact(s.ctx, s.pace)); err != nil && s.ctx.Err() == nil {
 		s.Logger.Warn("could not move blocks to the object store", "error", err)
 		left, _ = s.disk.Usage()
+		s.makeUpForTheDead()
 	}
 	if err != nil || oldest == nil || oldest.After(o.round) {
 		if err == nil { // all that waited here is in the object store
@@ -83,6 +84,27 @@ func (s *Store) offload() bool {
 		s.counts.rounds.Add(1)
 	}
 	return err == nil
+}
+
+// makeUpForTheDead gives the blocks that cannot be uploaded new copies on other disks.
+func (s *Store) makeUpForTheDead() {
+	v := s.members.Load()
+	isGone := func(n format.Node) bool { return s.dead(&n) }
+	if v.active == 0 || !slices.ContainsFunc(v.others, isGone) {
+		return
+	}
+	var batch []pack.Info
+	for info := range s.disk.All() {
+		if batch = append(batch, info); len(batch) < repairBatch {
+			continue
+		}
+		if s.pace(s.ctx, len(batch)*lookCost) != nil {
+			return
+		}
+		s.repairBlocks(v, batch, refillRequests{})
+		batch = batch[:0]
+	}
+	s.repairBlocks(v, batch, refillRequests{})
 }
 
 // dispatchAll returns when the oldest of the blocks that it had to leave arrived.

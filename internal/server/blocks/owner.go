@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
@@ -10,9 +11,14 @@ import (
 // An object store outlives any node's disk, and anybody with its keys can name it. So each
 // history that keeps blocks there records its head there, and a node sweeps only if its
 // own history holds every head that is recorded. Otherwise it does not know what is live.
+// A restored copy holds the head of an idle original, so it also waits until that has ceased to record it.
 
-// recordEvery is how many rests pass between records of a history that grows.
-const recordEvery = 10
+const (
+	// recordEvery is how many rests pass between records.
+	recordEvery = 10
+	// Another cluster is taken to run until it has missed this many.
+	missedRecords = 6
+)
 
 // RecordHead notes this node's head in the object store, if there is one. That
 // happens by itself from time to time, so a failure only leaves an older record.
@@ -36,7 +42,7 @@ func (s *Store) record(ctx context.Context) error {
 		return err
 	}
 	for _, r := range records {
-		if r.FS != latest.FS || r.Head.Size >= latest.Head.Size {
+		if r.FS != latest.FS || r.Cluster != latest.Cluster || r.Head.Size >= latest.Head.Size {
 			continue
 		}
 		held, err := s.History.Holds(r.Head)
@@ -55,14 +61,17 @@ func (s *Store) addRecord(ctx context.Context) (latest bucket.Record, added bool
 	if err != nil {
 		return latest, false, err
 	}
-	if last := s.remote.recorded.Load(); last != nil && *last == latest {
+	latest.Cluster = s.Cluster
+	last := s.remote.recorded.Load()
+	isNew := last == nil || *last != latest
+	if !isNew && s.CutOff != nil && s.CutOff() {
 		return latest, false, nil
 	}
 	if err := s.remote.AddRecord(ctx, latest); err != nil {
 		return latest, false, err
 	}
 	s.remote.recorded.Store(&latest)
-	return latest, true, nil
+	return latest, isNew, nil
 }
 
 // recordFirst comes before each use of a block, so that none is there without a record, or in the wrong store.
@@ -103,6 +112,23 @@ func (s *Store) checkOwner(ctx context.Context) error {
 			return fmt.Errorf("the object store holds blocks of another file system, or of a history that this node does not have, "+
 				"so nothing is freed there; only if that history is given up for good, delete the object %s", s.remote.RecordKey(r))
 		}
+		if r.Cluster != s.Cluster {
+			if err := s.succeed(ctx, r); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// succeed removes the record of a cluster whose history this one holds, or fails if that may still run.
+func (s *Store) succeed(ctx context.Context, r bucket.Record) error {
+	skew, err := s.remote.Skew(ctx, s.Self)
+	if err != nil {
+		return err
+	}
+	if time.Since(r.Written.Add(-skew)) < missedRecords*recordEvery*s.timing.repairGap {
+		return fmt.Errorf("another cluster of this file system has just used the object store, so nothing is freed there until that has stopped: see the object %s", s.remote.RecordKey(r))
+	}
+	return s.remote.RemoveRecord(ctx, r)
 }

@@ -30,6 +30,7 @@ type remote struct {
 	cache    *pack.Store
 	receipts *pack.Store // the outbox's
 	trash    localTrash
+	former   []*bucket.Bucket              // see recordPlace
 	failing  atomic.Bool                   // from when offloading fails until any upload works
 	putTime  atomic.Int64                  // what the upload of a small block has lately taken
 	recorded atomic.Pointer[bucket.Record] // the last that this node wrote
@@ -44,6 +45,10 @@ type remote struct {
 const requestsAtOnce = 16
 
 func (s *Store) openRemote(b *bucket.Bucket) error {
+	former, err := s.recordPlace()
+	if err != nil {
+		return err
+	}
 	cache, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, "cache"))
 	if err != nil {
 		return err
@@ -57,7 +62,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 		return errors.Join(err, cache.Close(), receipts.Close())
 	}
 	s.outbox.load(receipts)
-	s.remote = &remote{Bucket: b, cache: cache, receipts: receipts, trash: localTrash{Store: trash}, directUploads: semaphore.NewWeighted(directUploads)}
+	s.remote = &remote{Bucket: b, former: former, cache: cache, receipts: receipts, trash: localTrash{Store: trash}, directUploads: semaphore.NewWeighted(directUploads)}
 	s.remote.trash.leaving = func() bool { return s.members.Load().leaving }
 	s.every(s.timing.repairGap, func() {
 		limit := cmp.Or(s.S3.CacheBytes, 10<<30)
@@ -95,6 +100,9 @@ func (s *Store) fetch(ctx context.Context, h format.Hash, loan *bufpool.Buffers)
 		return block, err
 	}
 	if block, err := s.remote.trash.Get(h); err == nil {
+		return block, nil
+	}
+	if block, found := s.fromFormerPlace(ctx, h); found {
 		return block, nil
 	}
 	return nil, here

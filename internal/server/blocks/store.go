@@ -64,6 +64,8 @@ type Config struct {
 	Voters func() []format.NodeID
 	// History is the node's. Without one, an object store is taken to be this cluster's.
 	History History
+	// Cluster is the id of the cluster that History is of.
+	Cluster uint64
 }
 
 // A History is a node's ledger, as far as its blocks depend on it.

@@ -141,6 +141,11 @@ func (f *retryingFile) Sync() error     { return f.checked(f.File.Sync()) }
 func (f *retryingFile) SyncData() error { return f.checked(f.File.SyncData()) }
 func (f *retryingFile) Close() error    { return f.checked(f.File.Close()) }
 
+func (f *retryingFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.checked(err)
+}
+
 func (f *retryingFile) SyncTo(length int64) (fullSync bool, err error) {
 	fullSync, err = f.File.SyncTo(length)
 	return fullSync, f.checked(err)

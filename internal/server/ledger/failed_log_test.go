@@ -44,6 +44,22 @@ func TestALogThatCannotBeSyncedStopsTheNodeInWords(t *testing.T) {
 	})
 }
 
+// It does the same if it cannot learn the size of a log that it reuses.
+func TestALogWhoseFstatFailsStopsTheNodeInWords(t *testing.T) {
+	wantStopInWords(t, syscall.EIO, func(*atomic.Bool) vfs.FS { return sizeless{vfs.NewMem()} })
+}
+
+type sizeless struct{ vfs.FS }
+
+func (s sizeless) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := s.FS.ReuseForWrite(old, name, c)
+	return sizelessFile{f}, err
+}
+
+type sizelessFile struct{ vfs.File }
+
+func (sizelessFile) Stat() (vfs.FileInfo, error) { return nil, syscall.EIO }
+
 // It does the same if it cannot sync the folder of its next log.
 func TestAFolderThatCannotBeSyncedStopsTheNodeInWords(t *testing.T) {
 	wantStopInWords(t, syscall.EIO, unsyncableFolder(syscall.EIO))
@@ -75,8 +91,10 @@ func wantStopInWords(t *testing.T, failure error, faulty func(opened *atomic.Boo
 			t.Fatal(err)
 		}
 		disk.mayWait.Store(true)
-		db.Set([]byte("key"), nil, pebble.NoSync)
-		db.Flush()
+		for range 100 { // so that logs are reused too
+			db.Set([]byte("key"), nil, pebble.NoSync)
+			db.Flush()
+		}
 		return
 	}
 	child := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")

@@ -83,7 +83,7 @@ func (n *Node) watch(ctx context.Context) {
 func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
 	if errors.Is(cause, ledger.ErrPages) {
 		n.config.Logger.Error("opening the ledger again, to make the tree's pages anew", "error", cause)
-		return n.reopen(r)
+		return n.reopenOnceReadable(ctx, r)
 	}
 	r.close()
 	n.config.Logger.Error("making a new ledger in place of the damaged one", "error", cause)
@@ -93,7 +93,7 @@ func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
 	}
 	n.damaged.Store(!mended)
 	if !mended {
-		if len(n.others()) == 0 {
+		if len(n.others()) == 0 && !isUnreadable(cause) {
 			return n.errAlone(cause)
 		}
 		n.config.Logger.Error(n.damageTrouble())
@@ -103,7 +103,27 @@ func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
 		case <-time.After(time.Second):
 		}
 	}
-	return n.reopen(r)
+	return n.reopenOnceReadable(ctx, r)
+}
+
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// reopenOnceReadable is reopen that waits for the disk of a node that is alone.
+func (n *Node) reopenOnceReadable(ctx context.Context, r *replica) error {
+	for {
+		err := n.reopen(r)
+		if !isUnreadable(err) {
+			return err
+		}
+		n.config.Logger.Error("cannot read the ledger; the node goes on by itself once it can", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(firstResumeAfter):
+		}
+	}
 }
 
 // shelfFirst is for a ledger whose present state is whole. peersFirst is for one in which many
@@ -162,9 +182,8 @@ func (n *Node) reopen(r *replica) error {
 func (n *Node) openDespiteReadErrors(open func() (*ledger.Ledger, error)) (*ledger.Ledger, error) {
 	for try := 1; ; try++ {
 		l, err := open()
-		isUnreadable := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 		switch {
-		case !isUnreadable || errors.Is(err, ledger.ErrDamaged) || len(n.others()) == 0:
+		case !isUnreadable(err) || errors.Is(err, ledger.ErrDamaged) || len(n.others()) == 0:
 			return l, err
 		case try == openTries:
 			return nil, fmt.Errorf("%w: %w", ledger.ErrDamaged, err)

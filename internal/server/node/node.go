@@ -143,6 +143,7 @@ func Start(c Config) (_ *Node, err error) {
 		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
 		IndexMemory:    c.TreeMemory / heap.TreePerIndex,
 		History:        history{n},
+		Cluster:        uint64(n.cluster.ID),
 		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
 		Voters:         n.voters,
 		CatchUp:        func() error { return n.Frontend().Freshen() },

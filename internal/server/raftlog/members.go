@@ -223,8 +223,8 @@ func (l *Log) reconcile() {
 	isUnwanted := func(id format.NodeID) bool {
 		rest := without(l.voters.ids, id)
 		_, hasSpare := zones.nextVoter(rest, without(keepers, id), learners)
-		switch i := l.memberIndex(id); {
-		case i < 0 || l.members[i].State == format.NodeRemoved: // it may be hostile
+		switch {
+		case l.isRemoved(id): // it may be hostile
 			return true
 		case zones.crowding(rest) > zones.crowding(l.voters.ids):
 			return false
@@ -241,12 +241,26 @@ func (l *Log) reconcile() {
 		}
 		return zones.isOverLimit(keepers, id) && (hasSpare || len(keepers) > zones.seats)
 	}
-	for _, id := range l.voters.ids {
-		if id != l.cfg.Self && isUnwanted(id) && l.canSpare(id) && !l.awaitsSuccessor(id) {
-			l.proposeChange(pb.ConfChangeRemoveNode, id)
-			return
+	// A zone that would have a quorum without the removed nodes gives up a vote before they do.
+	staying := slices.DeleteFunc(slices.Clone(l.voters.ids), l.isRemoved)
+	goesFirst := func(id format.NodeID) bool {
+		working := slices.DeleteFunc(without(staying, id), func(other format.NodeID) bool { return !l.answering(other) })
+		needsNoRemovedNode := len(working) > (len(l.voters.ids)-1)/2
+		return needsNoRemovedNode && zones.crowding(staying) > zones.crowding(l.voters.ids) && zones.outvotesOthers(staying, id)
+	}
+	for _, shouldGo := range []func(format.NodeID) bool{goesFirst, isUnwanted} {
+		for _, id := range l.voters.ids {
+			if id != l.cfg.Self && shouldGo(id) && l.canSpare(id) && !l.awaitsSuccessor(id) {
+				l.proposeChange(pb.ConfChangeRemoveNode, id)
+				return
+			}
 		}
 	}
+}
+
+func (l *Log) isRemoved(id format.NodeID) bool {
+	i := l.memberIndex(id)
+	return i < 0 || l.members[i].State == format.NodeRemoved
 }
 
 func (l *Log) changePending() bool { return l.changeAfter(l.hard.commit) }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // mostVotesInAZone counts for itself, with none of the code under test.
@@ -80,6 +82,38 @@ func TestNoZoneKeepsTwoOfFourVotes(t *testing.T) {
 		s.awaitSpreadVoters(3)
 		if s.until(5*time.Second, func() bool { return len(s.voters.ids) != 3 }) {
 			s.fail("one zone", "the voters have become %v", s.voters.ids)
+		}
+		s.over = true
+	})
+}
+
+func TestNoZoneKeepsAQuorumWhileASpareNodeIsDown(t *testing.T) {
+	simulateSeeds(t, 5, func(s *simulation) {
+		s.found(5)
+		s.demandProgress(s.nodes)
+		s.addNode()
+		s.zones = "aaabcc"
+		for _, n := range s.up() {
+			n.process.log.SetMembers(s.members(6), 0)
+		}
+		s.awaitSpreadVoters(3)
+		s.over = true
+	})
+}
+
+func TestRemovingALostZonesVotersGivesNoZoneAQuorum(t *testing.T) {
+	simulateSeeds(t, 5, func(s *simulation) {
+		s.zones = "aabbcb"
+		s.found(6)
+		s.demandProgress(s.nodes)
+		s.crash(s.nodes[2], s.nodes[3], s.nodes[5])
+		s.until(2*time.Second, s.aZoneHasAQuorum) // or the leader would give the third a vote
+		s.demandProgress(s.up())
+		s.setState(s.nodes[2], format.NodeRemoved)
+		s.setState(s.nodes[3], format.NodeRemoved)
+		s.until(simPatience, func() bool { return len(s.voters.ids) == 2 || s.aZoneHasAQuorum() })
+		if len(s.voters.ids) != 2 || s.aZoneHasAQuorum() {
+			s.fail("one zone", "the voters are %v", s.voters.ids)
 		}
 		s.over = true
 	})

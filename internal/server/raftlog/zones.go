@@ -75,9 +75,12 @@ func (z zoneLayout) survivesAnyLoss(voters []format.NodeID) bool {
 
 // isSaferWithout reports whether taking a vote lets the log outlast any zone, or brings a zone nearer to needing another for a quorum.
 func (z zoneLayout) isSaferWithout(voters []format.NodeID, id format.NodeID) bool {
-	rest := without(voters, id)
-	needsOthersSooner := z.crowding(rest) < z.crowding(voters) && z.inZoneOf(id, voters) < len(voters)
-	return needsOthersSooner || !z.survivesAnyLoss(voters) && z.survivesAnyLoss(rest)
+	return z.outvotesOthers(voters, id) || !z.survivesAnyLoss(voters) && z.survivesAnyLoss(without(voters, id))
+}
+
+// outvotesOthers reports whether a voter's zone has a quorum of its own, though another zone has a vote.
+func (z zoneLayout) outvotesOthers(voters []format.NodeID, id format.NodeID) bool {
+	return z.crowding(without(voters, id)) < z.crowding(voters) && z.inZoneOf(id, voters) < len(voters)
 }
 
 // mayAdd reports whether spare is to get a vote now. Between three voters and five, a zone may have two of four.

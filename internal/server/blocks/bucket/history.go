@@ -3,7 +3,9 @@ package bucket
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -15,6 +17,10 @@ import (
 type Record struct {
 	FS   format.Hash
 	Head format.Head
+	// Cluster tells a restored copy from its original, whose history it holds.
+	Cluster uint64
+	// Written is by the store's clock, and only set by Records.
+	Written time.Time
 }
 
 // The size is padded, so that a listing meets a record before the one that replaces it.
@@ -22,7 +28,11 @@ const recordFormat = "%x/%020d-%x"
 
 // RecordKey returns the key of a record's object.
 func (b *Bucket) RecordKey(r Record) string {
-	return b.key("history", fmt.Sprintf(recordFormat, r.FS[:], r.Head.Size, r.Head.Root[:]))
+	key := b.key("history", fmt.Sprintf(recordFormat, r.FS[:], r.Head.Size, r.Head.Root[:]))
+	if r.Cluster != 0 {
+		key += "." + strconv.FormatUint(r.Cluster, 16)
+	}
+	return key
 }
 
 // AddRecord stores a record beside the others.
@@ -39,9 +49,13 @@ func (b *Bucket) RemoveRecord(ctx context.Context, r Record) error {
 func (b *Bucket) Records(ctx context.Context) (records []Record, err error) {
 	folder := b.key("history", "")
 	err = b.list(ctx, folder, func(o minio.ObjectInfo) error {
-		var r Record
+		r := Record{Written: o.LastModified}
 		var fs, root []byte
-		_, err := fmt.Sscanf(strings.TrimPrefix(o.Key, folder), recordFormat, &fs, &r.Head.Size, &root)
+		name, cluster, hasCluster := strings.Cut(strings.TrimPrefix(o.Key, folder), ".")
+		_, err := fmt.Sscanf(name, recordFormat, &fs, &r.Head.Size, &root)
+		if err == nil && hasCluster {
+			r.Cluster, err = strconv.ParseUint(cluster, 16, 64)
+		}
 		if err != nil || len(fs) != len(r.FS) || len(root) != len(r.Head.Root) {
 			return fmt.Errorf("the object %q is no record of a history that this program can read", o.Key)
 		}

@@ -1,0 +1,72 @@
+package blocks
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/memorys3"
+)
+
+func TestANodeWithAnotherEndpointUploadsNothingThere(t *testing.T) {
+	t.Parallel()
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 3, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	other, elsewhere := memorys3.Start(t)
+	config.Endpoint = elsewhere.Endpoint
+	c.s3 = &S3Config{Config: config}
+	odd := c.add()
+	c.eventually("it sees that it differs from all", func() bool { return odd.probe(odd.members.Load().others) == 3 })
+	odd.compareStoresAgain()
+	c.eventually("it says so", func() bool { return odd.Stats().OtherStore })
+	put, _ := someBlocks(10, 100)
+	c.must(odd.Put(c.ctx, put))
+	if strays := other.Keys("blocks/"); len(strays) > 0 {
+		t.Errorf("%d blocks are in the other store", len(strays))
+	}
+}
+
+// The sweeper's clock is ahead, so the use seems to be from before the time that it was given.
+func TestAClockThatIsSecondsFastFreesNoBlockInUse(t *testing.T) {
+	t.Parallel()
+	store, config := memorys3.Start(t)
+	c := newCluster(t, 1, func(c *cluster) { c.s3, c.timing.markError = &S3Config{Config: config}, usualTiming.markError })
+	byFastClock := time.Now().Add(4 * time.Second)
+	blocks, _ := someBlocks(1, 100)
+	c.must(c.nodes[0].Put(c.ctx, blocks))
+	c.must(c.nodes[0].Sweep(c.ctx, func(format.Hash) bool { return false }, byFastClock))
+	if len(store.Keys("blocks/")) != 1 {
+		t.Error("the block is gone")
+	}
+}
+
+func TestADeadNodesBlocksAreCopiedWhileS3IsDown(t *testing.T) {
+	t.Parallel()
+	var g gate
+	g.Store(new(func(*http.Request) bool { return false }))
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 4, func(c *cluster) { c.s3, c.timing.dead = &S3Config{Config: config}, time.Second }, through(&g))
+	blocks, _ := someBlocks(12, 100)
+	for _, n := range c.nodes {
+		n.Keep(1, blocks)
+	}
+	c.stop(c.nodes[3])
+	for _, n := range c.nodes[:3] {
+		c.eventually("each of the others has every block", func() bool { return n.Stats().Blocks == int64(len(blocks)) })
+	}
+}
+
+func TestABlockThatOnlyOneZoneCanReadFromS3IsInOneZone(t *testing.T) {
+	t.Parallel()
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 3, threeZones)
+	c.stop(c.nodes[0])
+	c.s3 = &S3Config{Config: config}
+	c.start(c.nodes[0])
+	blocks, names := someBlocks(3, 100)
+	for i, block := range blocks {
+		c.must(c.nodes[0].remote.Put(c.ctx, names[i], block, 0))
+	}
+	c.wantHealth(c.nodes[0], names, InOneZone)
+}
