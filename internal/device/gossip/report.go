@@ -61,6 +61,9 @@ type Placer interface {
 	PolicyNews() <-chan struct{}
 	// LearnPolicy makes a read if a node says that the policy has changed, but asks at most once a second.
 	LearnPolicy(context.Context)
+	// Unproved returns what SetUnproved was last given, in any process.
+	Unproved() ([]format.Receipt, error)
+	SetUnproved([]format.Receipt) error
 	Warn(error)
 	// WarnOfFork tells somebody of a receipt that shows a fork or a restore.
 	WarnOfFork(*format.Receipt, error)
@@ -239,7 +242,7 @@ func (r *Reporter) judge(l peer, sent *format.Receipt, in *answer) verify.Placem
 func (r *Reporter) swapNotes(ctx context.Context, conn *wire.Conn) {
 	var out, in message
 	r.unlessStopped(ctx, func() { out.Note = r.Device.UnsealedNote() })
-	if errors.Join(conn.Send(0, &out), receive(conn, &in)) == nil && r.Device.ShowsFork(in.Note) {
+	if errors.Join(conn.Send(0, &out), receive(conn, &in)) == nil && r.Device.Rebut(in.Note) != "" {
 		r.unlessStopped(ctx, func() { r.Device.Judge(expiredContext(), Received{From: conn.Peer, Note: in.Note}) })
 	}
 }
