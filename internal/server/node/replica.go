@@ -90,7 +90,7 @@ func (n *Node) openReplica() (*replica, error) {
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
 		LastVoters: n.membership.lastVoters(), CommittedVoters: n.membership.committedVoters(n.cluster.ID), MayHaveRun: n.membership.mayHaveRun(),
-		MustHear: n.membership.mustHear(), AwaitsIntroductions: true, WentBack: r.generations.wentBack,
+		MustHear: n.membership.mustHear(), AwaitsIntroductions: true,
 		SaveVoters: func(last []format.NodeID, committed raftlog.CommittedVoters) error {
 			return n.membership.saveVotersOf(n.cluster.ID, last, committed)
 		},
@@ -144,7 +144,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 		TreeMemory: n.config.TreeMemory,
 		CatchUp:    r.markers.catchUp,
 		Broadcast:  func(news frontend.PeerMsg) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
-		Condition:  func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
+		Condition:  func() (bool, bool, string) { s := n.Stats(); return s.Drained(), s.cannotDrain(), s.Trouble() },
 		Disk:       n.disk,
 		WithBlocks: n.withBlocks,
 	})

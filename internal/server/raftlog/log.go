@@ -8,6 +8,7 @@
 // Invariants:
 //   - A missing or old file never proves that nothing happened. A history is founded only by voters
 //     that all have proof of never having run, and a survey starts from the newest voters that anyone remembers.
+//   - Any number of restarted disks may be old. A survey does without a voter only if every quorum has one that has kept running.
 //   - No state is served until it has been compared with a quorum's (audit.go).
 //   - The addresses of the newest policy that any peer knows win, without the log's help (roster.go).
 //
@@ -86,8 +87,6 @@ type Config struct {
 	CommittedVoters CommittedVoters
 	// MayHaveRun says that LastVoters may have been lost. Such a node founds no history.
 	MayHaveRun bool
-	// WentBack says that Dir is known to be older than it once was.
-	WentBack bool
 	// MustHear are nodes that have shown this one's folder to be from before they were added.
 	MustHear []format.NodeID
 	// AwaitsIntroductions has a survey give such nodes time to call: see Status.Surveyed.
@@ -120,6 +119,7 @@ type Status struct {
 	Voter     bool
 	Ready     bool // caught up since its start, and in touch with a leader
 	Stopped   bool // for good: only a restart brings it back
+	DiskFails bool // a write has failed, or hangs
 	Surveyed  bool // it is about to vote, as no voter that it knows of has a newer history than it has heard of
 	Term      uint64
 	Commit    uint64
@@ -310,6 +310,7 @@ func (l *Log) publishStatus() {
 		Voter:     l.rejoin.trusted && l.voters.has(l.cfg.Self),
 		Ready:     l.leader.known && l.caughtUp() && l.rejoin.level && !l.audit.owed && !l.disk.failing && l.ctx.Err() == nil,
 		Stopped:   l.refusal != "",
+		DiskFails: l.disk.failing,
 		Surveyed:  l.rejoin.surveyed > 0 && !l.rejoin.trusted && !l.leader.known,
 		Term:      l.leader.term,
 		Commit:    l.hard.commit,
