@@ -1,6 +1,6 @@
 # Another machine's append landed inside one writev
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed, but for `RWF_APPEND`.
 
 **How it showed.** An independent test of the mount found it. A `writev` of 300 buffers was torn by another machine's append while the file had a reader.
 
@@ -20,5 +20,7 @@ Whoever appends to a marked version first sees that lock free. Its own save is c
 
 **Cost.** No request says how many buffers it had, so each `O_SYNC` append of 256 bytes or more counts as a part. It waits for one more update, and causes two, unless it follows another within 2 ms: those share a lock for 0.1 s.
 A holder that is paused or cut off for two seconds loses that lock like any other, and its call can then be torn, as a kill would cut it. A file that is not saved yet has no lock, so `O_SYNC` first saves it empty.
+
+**What is left.** A request does not show `RWF_APPEND`, so covering it would cost every program that writes a file in order with `O_SYNC` the same. That was not built. `anothers-append-lands-inside-a-writev-by-flag` is expected to fail.
 
 **Tests.** The scenarios `anothers-append-lands-inside-one-writev` and `anothers-append-lands-inside-a-synchronous-writev`.

@@ -1,6 +1,6 @@
 # An unsaved rewrite hid another machine's saves
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed, but for one size.
 
 **How it showed.** It was left over from [an unsaved truncation](unsaved-truncation-hides-anothers-saves.md). While a program had unsaved bytes in a file, new opens on its mount missed what others had saved since, for however long.
 A review rejected the argument that one set of pages allows no fix: a new opener can have another inode.
@@ -21,6 +21,7 @@ If the draft will replace the other version, the later of the two should show, a
 Their times decide, and any write after the mount has seen that version shows the draft again. A wrong clock thus chooses between two versions that the file really has, and changes nothing that is saved.
 
 **Cost.** A second inode lacks the unsaved bytes, and a write through it first saves them. A reader of previewed appends sees them move when the rewrite goes on. An open with no lookup still gets its own inode.
-The size that `stat` gives beside unsaved writes at a file's end still lacks others' appends, until a read saves those writes.
+The size that `stat` gives beside unsaved writes at a file's end still lacks others' appends, until a read saves those writes. Saving them for a `stat` would move them, and fail their program's next write.
+`TestStatBesideAnUnsavedWriteAtTheEndCountsAnothersAppend` is expected to fail.
 
 **Tests.** `unsaved-rewrite-hides-anothers-append`, `TestANewOpenSeesWhatWasSavedBesideAnUnsavedChange` and [the model](the-model-of-contents-was-relaxed.md).
