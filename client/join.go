@@ -8,6 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/sys/pasted"
@@ -166,6 +167,20 @@ func invited(s *home.Settings) (*verify.Invitation, error) {
 		return nil, ErrBrokenHome
 	}
 	return i, nil
+}
+
+// invitedNodes returns those of the last invitation that a home has accepted.
+func invitedNodes(dir home.Dir) (device.InvitedNodes, error) {
+	settings, err := dir.Settings()
+	if err != nil {
+		return device.InvitedNodes{}, err
+	}
+	invitation, err := invited(settings)
+	if invitation == nil {
+		return device.InvitedNodes{}, err
+	}
+	_, nodes := settings.Pinned()
+	return device.InvitedNodes{Policy: invitation.Number, Nodes: nodes}, nil
 }
 
 // invitedCharter returns the charter that came with a home's invitation, or nil.

@@ -10,8 +10,10 @@ Date: 2027-01-09. Status: fixed, but for the cases at the end.
 That left two `mkdir`s by one name each. For those the mount reads the number of the thread's system call, just before it would refuse.
 For threads with no number, refusing a directory voids the earlier lookups for all names below it.
 
+A later test found that `link` did not count as a use of its file, and that the second refusal fails a call if the kernel has dropped the name meanwhile. It counts now, and a thread that is seen in `open` or `stat` is never refused.
+
 **What was not built.** A second node gives `inotify` a dead inode. A limit on the time between the lookups would give a starved renamer a false success.
 
 **Left.** Where the mount may not trace the caller, the second of two such `mkdir`s still gets `ESTALE` once. So can a hidden thread's call with two paths that have both changed.
 
-**Tests.** `mkdir-of-a-renamed-directory-fails-with-estale`, `hidden-program-gets-estale-after-two-renames`, `TestALookupThatDoesNotFollowThatOfTheOldNameIsNoRenames`.
+**Tests.** `linked-file-gives-estale-below-a-moved-directory`, `mkdir-of-a-renamed-directory-fails-with-estale`, `hidden-program-gets-estale-after-two-renames`, `TestALookupThatDoesNotFollowThatOfTheOldNameIsNoRenames`.

@@ -43,7 +43,9 @@ type Config struct {
 	FS      format.Hash
 	Nodes   []format.Node      // to start from: the policy's take over
 	Invited *verify.Invitation // that a new device must meet, if any
-	Charter *format.Charter    // of that invitation, if it had one
+	// LatestInvitation, unless nil, reads the one that the home has now. Only its addresses are used.
+	LatestInvitation func() (InvitedNodes, error)
+	Charter          *format.Charter // of that invitation, if it had one
 
 	Endpoint *wire.Endpoint
 	Window   int // updates in flight; the default is 64
@@ -276,21 +278,10 @@ func (d *core) begin(memory verify.DurableState, amendments ...format.Amendment)
 func (d *core) nodes() []format.Node {
 	if p := d.KnownPolicy(); p != nil && (p.Number > 0 || len(d.config.Nodes) == 0) {
 		if nodes := serving(p.Nodes); len(p.Nodes) >= len(d.config.Nodes) {
-			return append(nodes, d.newlyInvited(p)...)
+			return append(nodes, d.newlyInvited(p.Number, p.Nodes)...)
 		}
 	}
-	return serving(d.config.Nodes)
-}
-
-// newlyInvited returns the nodes of an invitation that was made under a later policy
-// than p, and that p does not have. Those that it has may all be gone.
-func (d *core) newlyInvited(p *state.Policy) []format.Node {
-	if d.config.Invited == nil || d.config.Invited.Number <= p.Number {
-		return nil
-	}
-	return slices.DeleteFunc(serving(d.config.Nodes), func(n format.Node) bool {
-		return slices.ContainsFunc(p.Nodes, func(m format.Node) bool { return m.Key == n.Key && m.Addr == n.Addr })
-	})
+	return append(serving(d.config.Nodes), d.newlyInvited(0, d.config.Nodes)...)
 }
 
 func serving(nodes []format.Node) []format.Node {

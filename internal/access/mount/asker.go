@@ -156,7 +156,7 @@ func (f *fileSystem) confirmLinks(ctx context.Context, found *finding) error {
 func (f *fileSystem) keepApart(n *node, found *finding) error {
 	a := f.renamer(n, found)
 	switch {
-	case a == nil, found.thread.IsCreatingName():
+	case a == nil, found.thread.IsNotRenaming():
 		return nil
 	case f.kernelNames[found.alias] != nil && !a.refused:
 		a.refused = true // On an error for a name that it has, the kernel only repeats the lookup.

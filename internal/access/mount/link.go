@@ -15,6 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 // This file has the hard links. All the names of a file share one node, and so one
@@ -109,6 +110,9 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
 		f.mu.Lock()
 		n := f.nodes[in.Oldnodeid]
+		if n != nil {
+			f.noteUse(n, kernel.Thread(in.Pid))
+		}
 		f.mu.Unlock()
 		if n == nil {
 			return syscall.ESTALE

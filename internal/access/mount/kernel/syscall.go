@@ -38,11 +38,12 @@ func (t Thread) call(limit time.Duration) (c systemCall, known bool) {
 	}
 }
 
-// IsCreatingName reports whether the thread is known to be in mkdir, mknod, symlink, link or bind.
-func (t Thread) IsCreatingName() bool {
-	calls := []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_BIND}
+// IsNotRenaming reports whether the thread is known to be in mkdir, mknod, symlink, link, bind, open or stat.
+// It lists those, and not the renames, since a 32-bit program's calls have other numbers.
+func (t Thread) IsNotRenaming() bool {
+	calls := []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_BIND, unix.SYS_OPENAT, unix.SYS_STATX}
 	c, known := t.call(5 * time.Second)
-	return known && slices.Contains(append(calls, creatingCalls[runtime.GOARCH]...), c.number)
+	return known && slices.Contains(slices.Concat(calls, creatingCalls[runtime.GOARCH], readingCalls[runtime.GOARCH]), c.number)
 }
 
 // IsOnlyReading reports whether the thread is known to be in stat, or to be opening something for reading.
