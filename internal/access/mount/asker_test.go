@@ -4,6 +4,7 @@ package mount
 
 import (
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
 
@@ -11,6 +12,18 @@ import (
 
 	"forkguard.dev/forkguard/client"
 )
+
+// idleThread returns one that makes no call on files until the test ends.
+func idleThread(t *testing.T) uint32 {
+	id := make(chan int)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		id <- syscall.Gettid()
+		<-t.Context().Done()
+	}()
+	return uint32(<-id)
+}
 
 // The kernel would report success for the rename, and send no request.
 func TestTheSecondLookupOfARenameThatHasLostStartsItAgain(t *testing.T) {
@@ -27,7 +40,7 @@ func TestTheSecondLookupOfARenameThatHasLostStartsItAgain(t *testing.T) {
 		"unsaved writes":             {before: []client.Change{file}, written: true},
 		"unsaved writes over a file": {before: []client.Change{file, client.Write("/taken", nil, none)}, written: true},
 	} {
-		for kind, thread := range map[string]uint32{"visible": uint32(os.Getpid()), "hidden": 0} {
+		for kind, thread := range map[string]uint32{"visible": idleThread(t), "hidden": 0} {
 			t.Run(name+", "+kind, func(t *testing.T) {
 				b := newLockBench(t)
 				b.applyAsBob(c.before...)
@@ -92,7 +105,7 @@ func TestAThreadThatAViewHasLedToADirectoryWalksAgainOnlyAfterAnotherMachinesRen
 
 func TestALookupThatDoesNotFollowThatOfTheOldNameIsNoRenames(t *testing.T) {
 	b := newLockBench(t)
-	b.thread = uint32(os.Getpid())
+	b.thread = idleThread(t)
 	b.applyAsBob(client.Mkdir("/new", client.Attr{}))
 	dir := b.walkTo("new")
 	b.walkTo("lock")

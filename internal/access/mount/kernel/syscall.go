@@ -23,7 +23,8 @@ var (
 
 type systemCall struct {
 	number int
-	args   [3]uint64
+	args   [6]uint64
+	stack  uint64
 }
 
 // call returns the system call in which the thread is waiting, if that is known. A request
@@ -32,8 +33,8 @@ func (t Thread) call(limit time.Duration) (c systemCall, known bool) {
 	for began := time.Now(); ; time.Sleep(50 * time.Microsecond) {
 		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t)) // If that fails, there are no numbers.
 		if string(text) != "running\n" || time.Since(began) > limit {
-			_, err := fmt.Sscan(string(text), &c.number, &c.args[0], &c.args[1], &c.args[2])
-			return c, err == nil
+			_, err := fmt.Sscan(string(text), &c.number, &c.args[0], &c.args[1], &c.args[2], &c.args[3], &c.args[4], &c.args[5], &c.stack)
+			return c, err == nil && c.stack != 0 // A worker of io_uring has no stack, and shows its maker's call.
 		}
 	}
 }
