@@ -73,6 +73,16 @@ func (z zoneLayout) survivesAnyLoss(voters []format.NodeID) bool {
 	return z.spreads && !slices.ContainsFunc(voters, hasHalf)
 }
 
+// isSaferWithout reports whether taking a vote lets the log outlast any zone, or brings a zone nearer to needing another for a quorum.
+func (z zoneLayout) isSaferWithout(voters []format.NodeID, id format.NodeID) bool {
+	return z.outvotesOthers(voters, id) || !z.survivesAnyLoss(voters) && z.survivesAnyLoss(without(voters, id))
+}
+
+// outvotesOthers reports whether a voter's zone has a quorum of its own, though another zone has a vote.
+func (z zoneLayout) outvotesOthers(voters []format.NodeID, id format.NodeID) bool {
+	return z.crowding(without(voters, id)) < z.crowding(voters) && z.inZoneOf(id, voters) < len(voters)
+}
+
 // mayAdd reports whether spare is to get a vote now. Between three voters and five, a zone may have two of four.
 // That step is taken only if the next can follow at once: a fifth voter, or the removal of the one that spare replaces.
 func (z zoneLayout) mayAdd(spare format.NodeID, voters, keepers, candidates []format.NodeID) bool {

@@ -191,10 +191,6 @@ func (s *Survey) PlanFromBackup(onto format.Node, backup Report) error {
 // PlanAlone returns the plan that each of a backup's nodes comes to by itself, when it restores that backup.
 func PlanAlone(backup Report) Plan {
 	cluster := RestoredCluster(backup.Head, backup.LastWorking)
-	members := slices.DeleteFunc(slices.Clone(backup.Listed), func(n format.Node) bool { return n.State == format.NodeRemoved })
-	if len(members) == 1 {
-		cluster = NewCluster(backup.LastWorking)
-	}
 	return Plan{cluster, backup.Head, backup.Policy, backup.Listed, backup.present(), raftlog.FirstVoters(backup.Listed), nil}
 }
 
@@ -211,6 +207,9 @@ func (r Report) present() []format.Node {
 
 func (s *Survey) makePlan(source format.Node, has Report) error {
 	nodes := has.present()
+	if s.Source != nil && int(source.ID) >= len(nodes) { // it was catching up, and votes until another node has its ledger
+		nodes = append(nodes, has.Known[min(len(nodes), len(has.Known)):]...)
+	}
 	left := []format.Node{source}
 	replaced := []Cluster{has.LastWorking}
 	for _, site := range s.Sites {
