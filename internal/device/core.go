@@ -27,7 +27,8 @@ type core struct {
 
 	journal     *journal
 	knownPolicy atomic.Pointer[state.Policy]
-	former      atomic.Pointer[format.Node] // see formerAddressFile
+	reinvited   atomic.Pointer[InvitedNodes] // see rereadInvitation
+	former      atomic.Pointer[format.Node]  // see formerAddressFile
 	policyNews  chan struct{}
 	working     atomic.Bool     // enrolled, and not stopped
 	me          format.DeviceID // of a job, its token's maker; fixed before working is set

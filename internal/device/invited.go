@@ -24,7 +24,7 @@ func (se *session) rereadInvitation() {
 // newlyInvited returns the nodes of an invitation that was made under a later policy than the one with
 // a number, and that are not among the known ones. Those may all be gone.
 func (d *core) newlyInvited(policy uint64, known []format.Node) []format.Node {
-	invited := d.session.reinvited.Load()
+	invited := d.reinvited.Load()
 	if invited == nil && d.config.Invited != nil {
 		invited = &InvitedNodes{d.config.Invited.Number, d.config.Nodes}
 	}
