@@ -53,6 +53,8 @@ type Version struct {
 	Info *Info // nil if the path became empty; [Client.OpenInfo] reads any other
 	// Fenced says that its update was [Change.Under] a lock or a lease.
 	Fenced bool `json:"-"`
+	// Locked says that one of those was a lock, or may have been: updates from before apply 7 do not say.
+	Locked bool `json:"-"`
 	// Incidental says that each of those was [Incidental].
 	Incidental bool `json:"-"`
 
@@ -225,6 +227,7 @@ func versionsOf(now *answer, step *device.TraceStep) (versions []Version) {
 		add(eventBy(now.policy, u.Changes[r.Change].Action, r.By, step.UnchangedSince), r.Child)
 		versions[len(versions)-1].Fenced = len(u.Fences) > 0
 		versions[len(versions)-1].Incidental = u.Incidental
+		versions[len(versions)-1].Locked = len(u.Fences) > 0 && !u.OnlyLeases
 		versions[len(versions)-1].cause = new(u.Changes[r.Change])
 	}
 	if oldest := step.Before.Child; step.Last && oldest != nil {

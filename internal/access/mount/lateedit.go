@@ -65,7 +65,7 @@ func (f *fileSystem) mayBeFencedSince(ctx context.Context, n *node, old *client.
 	reached := false
 	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
 		reached = v.Info != nil && v.Info.Tree == old.Tree
-		isFenced := v.Fenced && v.Action == "write"
+		isFenced := v.Locked && v.Action == "write"
 		return v.Info != nil && !reached && !isFenced
 	})
 	return !reached, err
@@ -95,7 +95,7 @@ func (f *fileSystem) checkLapses(ctx context.Context, n *node) error {
 	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
 		isLater := v.Epoch > d.lapsed[oldest].askedAt
 		isOwn := v.User == status.User && v.Device == status.Device
-		overtaken = isLater && v.Fenced && !isOwn
+		overtaken = isLater && v.Locked && !isOwn
 		return isLater && !overtaken
 	})
 	if overtaken {

@@ -112,10 +112,24 @@ func (f *fileSystem) eclipseDraft(n *node, newer *client.Info) {
 	defer f.mu.Unlock()
 	replaces := !n.draft.locked && n.draft.mayReplace(newer) || n.draft.isRewrite() && !n.draft.isCutOvertaken(newer)
 	wroteLast := n.info.ChangeTime.After(newer.ChangeTime)
-	if n.eclipse.by == newer.Tree {
+	if n.eclipse != (eclipse{}) && n.eclipse.by == newer.Tree {
 		wroteLast = !n.eclipse.lasts
 	}
 	n.eclipse = eclipse{by: newer.Tree, lasts: n.eclipse.lasts || !replaces || !wroteLast, endsWithWrite: replaces}
+}
+
+// saveEclipsed saves the drafts in whose place lookups have been given n, as it would be had they shared it. The caller holds no lock.
+func (f *fileSystem) saveEclipsed(ctx context.Context, n *node) error {
+	f.mu.Lock()
+	eclipsed := slices.DeleteFunc(f.siblings(n), func(s *node) bool { return s.eclipse == eclipse{} || s.refused })
+	f.mu.Unlock()
+	for _, s := range eclipsed {
+		f.collectPages(ctx, s)
+		if err := f.flushOwn(ctx, s); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *fileSystem) isEclipsed(n *node) bool {

@@ -16,6 +16,7 @@ import (
 func TestANewOpenSeesWhatWasSavedBesideAnUnsavedChange(t *testing.T) {
 	add := func(t *testing.T, b, at string) { check(t, appendTo(b+at, "bob")) }
 	rewrite := func(t *testing.T, b, at string) { write(t, b+at, "Bob's") }
+	empty := func(t *testing.T, b, at string) { write(t, b+at, "") }
 	lockedEdit := func(t *testing.T, b, at string) {
 		f := open(t, b+at, os.O_RDWR)
 		check(t, flock(f, unix.LOCK_EX))
@@ -33,6 +34,7 @@ func TestANewOpenSeesWhatWasSavedBesideAnUnsavedChange(t *testing.T) {
 	}{
 		"rewrite, append":      {bob: add, seen: "Abob", kept: "Abob", final: "AAbob"},
 		"rewrite, rewrite":     {bob: rewrite, seen: "Bob's", kept: "A", final: "AA"},
+		"rewrite, emptied":     {bob: empty, seen: "", kept: "A", final: "AA"},
 		"rewrite, locked edit": {bob: lockedEdit, seen: "012B", kept: "A", final: "012B", wantErr: unix.EIO},
 		"shorter, append":      {cut: 3, bob: add, seen: "A12bob", kept: "A12bob", final: "AA2bob"},
 		"shorter, rewrite":     {cut: 3, bob: rewrite, seen: "Bob's", kept: "A12", final: "AA2"},

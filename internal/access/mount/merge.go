@@ -226,7 +226,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 		reachedCut = v.Epoch <= d.cut.of.Epoch || wasShown && v.Info.Tree == d.cut.of.Tree
 		tookItsName := d.cut.of.ID != newest.ID && (v.Action == "rename" || v.Action == "link")
 		isKnownToHolder := d.locked && v.Epoch <= d.cut.writesFollow // The lock has shown it before any write.
-		isFencedWrite := !reachedCut && v.Fenced && v.Action == "write"
+		isFencedWrite := !reachedCut && v.Locked && v.Action == "write"
 		result := rewriteFails
 		if isFencedWrite && v.Incidental && d.isWholeRewrite() {
 			if !isJudged { // If the rewrite wins against the last such save, it does against all.

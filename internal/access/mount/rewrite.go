@@ -18,7 +18,7 @@ import (
 // that it followed a save, but never that it preceded one. Where the order is not known, close fails.
 // See journal/an-overtaken-rewrite-fails.md.
 //
-// A lock or a lease of which the other writer was only a bystander fails no rewrite: the last to close wins. But bystanders
+// A lock of which the other writer was only a bystander fails no rewrite: the last to close wins. But bystanders
 // may work for holders, unknown to their mounts. So a rewrite that was all written before a lock here was released or lost loses to one that was saved after it.
 // See journal/rewrite-fails-for-a-strangers-lock.md.
 

@@ -67,7 +67,7 @@ func (f *fileSystem) deferChange(ctx context.Context, t *ticket, check plan) boo
 	unfenced := t.changes
 	t.changes = slices.Clone(t.changes)
 	for _, lease := range t.leases {
-		t.changes[0] = t.changes[0].Under(client.Incidental(lease))
+		t.changes[0] = t.changes[0].Under(lease)
 	}
 	if last := effects[len(effects)-1]; last.isTouch {
 		t.changes[0] = t.changes[0].At(last.info.ChangeTime) // Programs are shown that from now on.

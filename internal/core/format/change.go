@@ -196,6 +196,8 @@ type Update struct {
 	Token *TokenChange
 	// Incidental says that its author is not known to have worked under any of the Fences. Only readers of the history use that.
 	Incidental bool
+	// OnlyLeases says, to the same readers, that none of the Fences is a lock.
+	OnlyLeases bool
 }
 
 func (u *Update) Code(c *codec.Coder) {
@@ -206,7 +208,7 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Option(c, &u.Reserve)
 	codec.Each(c, &u.Fences, MaxFences, codec.Uint)
 	hasToken := u.Token != nil
-	c.Flags(&u.Unordered, &hasToken, &u.Incidental)
+	c.Flags(&u.Unordered, &hasToken, &u.Incidental, &u.OnlyLeases)
 	if !hasToken {
 		return
 	}
