@@ -25,7 +25,8 @@ A voucher is now sent no more while it has over 1 MiB to replay, and one that wa
 one more message between nodes, and one more frame in a session.
 
 **What is left.** Many users who each stay under the floor can together still outrun a very slow device: with twenty who each add 200 KB a second, the sixth save of a device on 8 Mbit/s took over 20 s.
-`TestAReplayingDeviceThatLightWritersLeaveBehindCatchesUp` demands what does hold: that is a known limit.
+`TestAReplayingDeviceThatLightWritersLeaveBehindCatchesUp` demands what does hold. `TestManyLightWritersDoNotLeaveAReplayingDeviceBehind` is expected to fail.
+Its link has a tenth of that speed, since on a crowded machine the writers often did not outrun the faster one.
 And a writer that has signed more than its credit at once can still lose a lock while a device lags.
 
 ## Why the floor stays

@@ -113,7 +113,7 @@ var honestScopes = []scope{
 		needs: map[rule]violation{
 			pinsInLog: falseAlarm, everyLeaf: falseAlarm, noteNamesReceipt: falseAlarm, noSuperseding: falseAlarm,
 			noExpiry: falseAlarm, revokedStayPins: falseAlarm, receiptNeeded: framedByNote, everyTicketPins: framedByNote,
-			seenNotCounters: framedByProof, ticketNamesOwner: framedByProof, tallyIsLater: framedByProof,
+			seenNotCounters: framedByProof, ticketNamesOwner: framedByProof, tallyIsLater: framedByProof, revokedKeepAll: falseAlarm,
 		},
 	}, {
 		name:      "saves",

@@ -22,6 +22,7 @@ const (
 	everyTicketPins rule = "nor does it end those that no note has named"
 	noExpiry        rule = "age ends no pin"
 	revokedStayPins rule = "revoking a person's device ends no pin"
+	revokedKeepAll  rule = "nor does it end all but the newest"
 	capRefuses      rule = "the cap refuses a ticket and drops no pin"
 	capOnSaves      rule = "the cap covers saves that are sent again"
 	capReplies      rule = "a device at the cap is sent a head"

@@ -78,6 +78,10 @@ func (m *stepper) amend(s *state, b int) {
 		e.seen[0] = h.size
 	case !m.has(revokedStayPins) || !m.has(pinsInBackups):
 		h.pinned[0] = 0
+	case !m.has(revokedKeepAll):
+		for newer := h.pinned[0]; newer != 0; newer &= newer - 1 {
+			h.pinned[0] = newer
+		}
 	}
 	m.closeEpoch(h)
 	m.step("branch %d, size %d: the amendment", uint8(b), h.size)

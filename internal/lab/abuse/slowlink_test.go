@@ -36,10 +36,12 @@ func (l *slowLink) dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 // widen makes the link as fast as the machine.
-func (l *slowLink) widen() {
+func (l *slowLink) widen() { l.setRate(1 << 30) }
+
+func (l *slowLink) setRate(bytesPerSecond int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.bytesPerSecond = 1 << 30
+	l.bytesPerSecond = bytesPerSecond
 }
 
 // reserve returns when some more bytes will have crossed the link.
@@ -186,7 +188,7 @@ func TestADeviceThatReplaysEverythingKeepsUpOnASlowLink(t *testing.T) {
 
 func TestManyLightWritersDoNotLeaveAReplayingDeviceBehind(t *testing.T) {
 	openbug.Expect(t)
-	if fallsBehindLightWriters(t) {
+	if _, isBehind := fallsBehindLightWriters(t, 100_000); isBehind {
 		openbug.Shown(t, "a save of dave's got no answer in time")
 	}
 }
@@ -195,13 +197,15 @@ func TestAReplayingDeviceThatLightWritersLeaveBehindCatchesUp(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes many seconds to fall behind")
 	}
-	t.Log("dave has fallen behind:", fallsBehindLightWriters(t))
+	dave, isBehind := fallsBehindLightWriters(t, 1_000_000)
+	t.Log("dave has fallen behind:", isBehind)
+	wantToCatchUp(t, dave)
 }
 
 // fallsBehindLightWriters reports whether Dave does. Each writer adds about 200 KB a second, which is under the floor
-// of its ration. The link carries that of five, so each of Dave's saves takes longer than the last: see
-// journal/a-user-starved-a-replaying-device.md. He must hold nobody up, and catch up on the same link once they stop.
-func fallsBehindLightWriters(t *testing.T) (isBehind bool) {
+// of its ration. His link carries less than all add, so each of Dave's saves takes longer than the last: see
+// journal/a-user-starved-a-replaying-device.md. He must hold nobody up.
+func fallsBehindLightWriters(t *testing.T, bytesPerSecond int) (dave *client.Client, isBehind bool) {
 	const attackTime, mostWait = 2 * time.Minute, 20 * time.Second
 	var writers []string
 	for i := range 20 {
@@ -217,9 +221,10 @@ func fallsBehindLightWriters(t *testing.T) (isBehind bool) {
 	link := &slowLink{bytesPerSecond: 1_000_000}
 	dave, err := client.Open(t.Context(), client.Options{Home: c.Home("dave"), Dial: link.dial, NoVouches: true})
 	must(t, "dave starts", err)
-	defer dave.Close(within(t, 0))
+	t.Cleanup(func() { dave.Close(t.Context()) })
 	_, err = dave.WriteFile(within(t, 2*time.Minute), "/dave", nil)
 	must(t, "dave catches up", err)
+	link.setRate(bytesPerSecond)
 
 	ctx, stop := context.WithCancel(within(t, attackTime))
 	var running sync.WaitGroup
@@ -245,8 +250,7 @@ func fallsBehindLightWriters(t *testing.T) (isBehind bool) {
 	must(t, "alice saves while dave is behind", err)
 	stop()
 	running.Wait()
-	wantToCatchUp(t, dave)
-	return isBehind
+	return dave, isBehind
 }
 
 // wantToCatchUp demands that a device has no alarm, and reads what a colleague has saved in /last.
