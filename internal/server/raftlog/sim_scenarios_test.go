@@ -448,11 +448,30 @@ func (s *simulation) overwriteAChange() {
 
 // Two of three voters do not know that a fourth has joined, and hold an election.
 func (s *simulation) electAsAFourthVoterJoins() {
+	if s.oneIn(2) {
+		s.electAsAFourthVoterJoinsARunningLeader()
+		return
+	}
 	leader, others := s.begin(3)
 	s.enrol(nil)
 	s.loseTheLeaderAtAChange(leader)
 	s.isolate(s.nodes[3])
 	s.loseTheNextEntry(leader, others[0], others[1])
+}
+
+// The same, but the old leader is only cut off. So a survey can do without the silent node.
+func (s *simulation) electAsAFourthVoterJoinsARunningLeader() {
+	leader, others := s.begin(3)
+	s.enrol(nil)
+	s.until(2*time.Second, func() bool { return s.voters.since > 0 })
+	s.isolate(leader)
+	s.isolate(s.nodes[3])
+	before := len(s.committed)
+	s.until(2*time.Second, func() bool { return len(s.committed) > before })
+	s.isolate(others[0])
+	s.restartSpoilt(others[1])
+	s.connect(s.except(others[0])...)
+	s.untilLog(others[1], surveyTime, isTrusted)
 }
 
 // A node has compacted its log and loses its Machine's state. It is elected by one
