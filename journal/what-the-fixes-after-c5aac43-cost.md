@@ -24,4 +24,22 @@ For the mount, on three local nodes, `tar -x` wrote Go's `src/net` and `src/cryp
 
 The default mount writes about 5% slower and reads about 14% slower. The other ranges overlap.
 
+## With trails and the encrypted write-back log
+
+The same, with 64c7125 in place of dd3982f. Its third run waited for the host's CPUs.
+
+| | c5aac43 | 64c7125 |
+| --- | --- | --- |
+| read, median (ms) | 3.77, 3.69, 3.71, 3.81 | 3.73, 3.71, 4.21, 3.73 |
+| read, p99 | 8.82, 7.12, 7.39, 7.56 | 7.57, 7.10, 8.97, 7.56 |
+| save, median | 7.32, 7.04, 7.17, 7.41 | 7.23, 7.14, 8.24, 7.14 |
+| save, p99 | 14.8, 12.1, 12.7, 12.4 | 12.1, 11.7, 15.7, 12.0 |
+| mount, write (s) | 11.4, 10.0, 10.6, 10.9 | 11.2, 10.7, 11.8, 10.7 |
+| mount, read | 0.93, 0.82, 1.00, 0.91 | 0.89, 0.91, 0.95, 0.96 |
+| `--writeback --stale 1s`, write | 2.85, 2.43, 2.46, 2.63 | 2.33, 2.41, 2.94, 2.73 |
+| `--writeback --stale 1s`, read | 1.00, 0.89, 0.90, 0.96 | 0.85, 0.90, 0.98, 1.02 |
+
+All ranges overlap. With S3, a small block now costs three `HEAD` requests beside its two writes: one for a tombstone, and one by each other owner before it drops its copy.
+`TestOneOwnerUploadsEachSmallBlock` and `TestAReplayUploadsNothingAgainAndHoldsUpNothing` therefore count those apart, and keep their limits on all other requests.
+
 **Not measured:** `--stale` from afar where a writer keeps it from a lease. Each file then costs a round trip that it did not before, which is likely the largest cost of all.

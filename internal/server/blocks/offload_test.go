@@ -11,16 +11,18 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
-// counting counts the requests that pass a gate.
-func counting(g *gate) *atomic.Int64 {
-	var requests atomic.Int64
+// counting counts the requests that pass a gate: those that only ask whether an object is there, and all others.
+func counting(g *gate) (checks, others *atomic.Int64) {
+	checks, others = new(atomic.Int64), new(atomic.Int64)
 	g.Store(new(func(r *http.Request) bool {
-		if !r.URL.Query().Has("location") { // which a node asks only at first
-			requests.Add(1)
+		if r.Method == http.MethodHead {
+			checks.Add(1)
+		} else if !r.URL.Query().Has("location") { // which a node asks only at first
+			others.Add(1)
 		}
 		return true
 	}))
-	return &requests
+	return checks, others
 }
 
 // unhurried leaves every node time to apply an entry, even on a busy machine.
@@ -64,7 +66,7 @@ func TestOneOwnerUploadsEachSmallBlock(t *testing.T) {
 	var g gate
 	c := newCluster(t, 5, onS3(t), through(&g), unhurried)
 	blocks, _ := someBlocks(300, 1000)
-	requests := counting(&g)
+	checks, requests := counting(&g)
 	c.keep(1, blocks, c.nodes[1:]...)
 	c.offloaded(c.nodes...)
 	c.keep(1, blocks, c.nodes[0]) // it was behind with the log
@@ -72,6 +74,9 @@ func TestOneOwnerUploadsEachSmallBlock(t *testing.T) {
 	each := float64(requests.Load()) / float64(len(blocks))
 	if t.Logf("%.2f requests for each block", each); each > 2.5 {
 		t.Error("that should be a mark and the block")
+	}
+	if each := float64(checks.Load()) / float64(len(blocks)); each > 3.5 {
+		t.Errorf("%.2f checks for each block, which should be one for a tombstone and two of the receipt", each)
 	}
 	c.wantStored(c.nodes[0], blocks)
 }
@@ -89,10 +94,13 @@ func TestAReplayUploadsNothingAgainAndHoldsUpNothing(t *testing.T) {
 		c.start(n)
 	}
 	c.offloaded(c.nodes...)
-	requests := counting(&g)
+	checks, requests := counting(&g)
 	c.keep(1, old, c.nodes[0])
 	if c.offloaded(c.nodes...); requests.Load() > 0 {
 		t.Errorf("%d requests for blocks whose receipts are on disk", requests.Load())
+	}
+	if checks.Load() > int64(len(old)) {
+		t.Errorf("%d checks of %d receipts", checks.Load(), len(old))
 	}
 	for _, n := range c.nodes {
 		c.stop(n)
