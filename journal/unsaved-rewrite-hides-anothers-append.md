@@ -11,7 +11,7 @@ A review rejected the argument that one set of pages allows no fix: a new opener
 
 | the other machine has | a new opener gets |
 | --- | --- |
-| appended, beside an edit or a larger size; or edited under a lock, while no descriptor here reads or the file has range locks here | the same inode, with the draft laid over that version |
+| appended, beside an edit or a larger size; or edited under a lock, while no descriptor here reads or the edit here is a holder's or later | the same inode, with the draft laid over that version |
 | appended, beside a rewrite or a smaller size | the same inode, with those bytes after the draft's. The writer's next write there takes them out again, and a later look or the save puts them back |
 | anything else | a second inode with the saved version, as beside any descriptor of an older one |
 

@@ -18,7 +18,7 @@ import (
 type eclipse struct {
 	by            [32]byte // that version's tree, which stays when the eclipse ends
 	lasts         bool
-	endsWithWrite bool // since the draft is to replace that version
+	endsWithWrite bool // since the draft is to replace that version, or be laid over it
 }
 
 // settleName is settle for the file that a name last led to. It waits for no save that it does not need.
@@ -75,12 +75,16 @@ func (f *fileSystem) showNewer(ctx context.Context, n *node, newer *client.Info)
 	}
 	file := f.client.OpenInfo(*newer)
 	hasGrown := !d.isRewrite() && f.extends(ctx, file, d.base.Info())
+	fits := d.keepsItsPlaces(newer)
+	if fits && !hasGrown {
+		fits, _ = f.fitsOnto(ctx, d, newer) // If that cannot be read, a sibling's reader hears why.
+	}
 	switch {
-	case d.keepsItsPlaces(newer) && (hasGrown || f.mayFollowEdits(ctx, n, newer)):
+	case fits && (hasGrown || f.mayFollowEdits(n, newer)):
 		return f.catchUp(ctx, n)
 	case hasGrown && d.mayBeAppends() && d.kept > 0 && !d.locked: // A read saves it: see hidesEnd.
 	case !f.previewAppends(ctx, n, file) && ctx.Err() == nil:
-		f.eclipseDraft(n, newer)
+		f.eclipseDraft(n, newer, fits)
 	}
 	return nil
 }
@@ -93,37 +97,54 @@ func (d *draft) keepsItsPlaces(newer *client.Info) bool {
 	return !d.truncated || newer.Tree == d.cut.of.Tree || d.isCutOvertaken(newer) && d.cut.onlyLengthens()
 }
 
-// mayFollowEdits reports whether n may move to a version that was edited under a lock. Its readers, if any, must expect that.
-func (f *fileSystem) mayFollowEdits(ctx context.Context, n *node, newer *client.Info) bool {
+// mayFollowEdits reports whether n may move to a version that was edited under a lock. Its readers keep
+// theirs only until this mount has to show both that and a later write. The caller holds n's lock.
+func (f *fileSystem) mayFollowEdits(n *node, newer *client.Info) bool {
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	isRead := slices.ContainsFunc(f.handlesOn(n), func(h handle) bool { return h.reads })
-	f.mu.Unlock()
-	if isRead && !f.isLockedInPart(n, 0) {
-		return false
-	}
-	fits, _ := f.fitsOnto(ctx, n.draft, newer) // If that cannot be read, a sibling's reader hears why.
-	return fits
+	return !isRead || !n.draft.isByBystanders() || n.wasWrittenAfter(newer)
 }
 
-// eclipseDraft has lookups pass over n's draft, unless that is to replace a newer version, and was written after it. A write asks no server,
-// so until this mount has seen that version, only clocks can say. Nothing that is saved depends on them. The caller holds n's lock.
-func (f *fileSystem) eclipseDraft(n *node, newer *client.Info) {
+// wasWrittenAfter reports whether n's draft was changed after a version. A write asks no server, so until this
+// mount has seen that version, only clocks can say. Nothing that is saved depends on them. The caller holds mu.
+func (n *node) wasWrittenAfter(newer *client.Info) bool {
+	if n.eclipse != (eclipse{}) && n.eclipse.by == newer.Tree {
+		return !n.eclipse.lasts
+	}
+	return n.info.ChangeTime.After(newer.ChangeTime)
+}
+
+// eclipseDraft has lookups pass over n's draft, unless that is to replace a newer version, and was written after it. The caller holds n's lock.
+func (f *fileSystem) eclipseDraft(n *node, newer *client.Info, fits bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	replaces := !n.draft.locked && n.draft.mayReplace(newer) || n.draft.isRewrite() && !n.draft.isCutOvertaken(newer)
-	wroteLast := n.info.ChangeTime.After(newer.ChangeTime)
-	if n.eclipse != (eclipse{}) && n.eclipse.by == newer.Tree {
-		wroteLast = !n.eclipse.lasts
-	}
-	n.eclipse = eclipse{by: newer.Tree, lasts: n.eclipse.lasts || !replaces || !wroteLast, endsWithWrite: replaces}
+	lasts := n.eclipse.lasts || !replaces || !n.wasWrittenAfter(newer)
+	n.eclipse = eclipse{by: newer.Tree, lasts: lasts, endsWithWrite: replaces || fits}
 }
 
-// saveEclipsed saves the drafts in whose place lookups have been given n, as it would be had they shared it. The caller holds no lock.
-func (f *fileSystem) saveEclipsed(ctx context.Context, n *node) error {
+// eclipsedBy returns the nodes in whose place lookups may have been given n.
+func (f *fileSystem) eclipsedBy(n *node) []*node {
 	f.mu.Lock()
-	eclipsed := slices.DeleteFunc(f.siblings(n), func(s *node) bool { return s.eclipse == eclipse{} || s.refused })
-	f.mu.Unlock()
-	for _, s := range eclipsed {
+	defer f.mu.Unlock()
+	return slices.DeleteFunc(f.siblings(n), func(s *node) bool { return s.eclipse == eclipse{} || s.refused })
+}
+
+// setAttributes makes a change of them to n, and then to the drafts that it has eclipsed, whose saves would undo it. The caller holds no lock.
+func (f *fileSystem) setAttributes(ctx context.Context, n *node, set func(*node) error) error {
+	if err := f.admitted(ctx, n, ofAttributes, func() error { return set(n) }); err != nil {
+		return err
+	}
+	for _, s := range f.eclipsedBy(n) {
+		_ = s.with(ctx, func() error { return set(s) }) // The change has been made, so the call must not fail.
+	}
+	return nil
+}
+
+// saveEclipsed saves the drafts that n has eclipsed. The caller holds no lock.
+func (f *fileSystem) saveEclipsed(ctx context.Context, n *node) error {
+	for _, s := range f.eclipsedBy(n) {
 		f.collectPages(ctx, s)
 		if err := f.flushOwn(ctx, s); err != nil {
 			return err

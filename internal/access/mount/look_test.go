@@ -64,7 +64,7 @@ func TestANewOpenSeesWhatWasSavedBesideAnUnsavedChange(t *testing.T) {
 						wantContent(t, alice, c.kept)
 					}
 					writeAt(t, alice, "A", 1)
-					if looks && c.seen != "012B" { // Her draft now has the last word.
+					if looks && c.wantErr == nil { // Her draft now has the last word.
 						wantFile(t, a+at, c.final)
 					}
 					wantErr(t, alice.Close(), c.wantErr)

@@ -1,0 +1,11 @@
+# A late close undid a chmod on its own mount
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent test of the mount's fixes. An earlier `fchmod` replaced a later `chmod` when its descriptor was closed.
+
+**Cause.** The `chmod` had gone to [the second inode](unsaved-rewrite-hides-anothers-append.md), and the draft kept its own attributes.
+
+**Fix.** Attributes, extended ones too, also go to the drafts that an inode has eclipsed. Saving those first would publish half a rewrite.
+
+**Test.** `late-close-undoes-a-chmod-on-its-own-mount`.
