@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** `invite` asked no server, so an idle device pinned an old policy.
 
-**Fix.** It asks first. It still works with no server: after 5 s it warns, and prints what the device knows.
+**Fix.** It asks first. It still works with no server: after 2 s it warns, and prints what the device knows. At first it also only warned of an alarm that it had just raised, which an independent test found.
 
-**Test.** `root-claim-refuses-the-present-root-key`.
+**Test.** `root-claim-refuses-the-present-root-key`, `invite-exits-with-0-though-it-raises-the-alarm`.

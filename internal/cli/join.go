@@ -9,7 +9,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -88,22 +87,21 @@ Print a new one after revoking an administrator's device, and after ending a for
 		Example: "  forkguard invite > invitation.txt",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			a.offline = true
-			return a.withClient(cmd, a.invite)
+			return a.withoutServers(cmd, a.invite)
 		},
 	}
 }
 
-// invitePatience is how long "invite" waits for the servers, which it can do without.
-const invitePatience = 5 * time.Second
-
 func (a *app) invite(ctx context.Context, c *client.Client) error {
-	ctx, cancel := context.WithTimeout(ctx, min(invitePatience, a.timeout/2))
-	defer cancel()
-	if _, err := c.Policy(ctx); err != nil {
-		a.say("warning: this invitation may be out of date: %v", err)
-	}
+	hadAlarm := c.Status().Alarm != nil
+	_, unrefreshed := c.Policy(ctx)
 	_, err := fmt.Fprintln(a.stdout, c.Invitation())
+	if errors.Is(unrefreshed, client.ErrTampering) && !hadAlarm {
+		return unrefreshed
+	}
+	if unrefreshed != nil {
+		a.say("warning: this invitation has the policy as this device last saw it, which may be out of date")
+	}
 	return err
 }
 

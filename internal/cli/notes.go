@@ -26,7 +26,7 @@ func (a *app) withoutServers(cmd *cobra.Command, do job) error {
 		a.dog.hold(1)
 		ctx, brief := newWatchdog(ctx, min(a.timeout, briefTry))
 		defer brief.stop()
-		if cmd.Name() == "compare" { // it may have to catch up first, while a note is good as it is
+		if cmd.Name() == "compare" || cmd.Name() == "invite" { // it may have to catch up first, while a note is good as it is
 			brief.follow(c.LastProgress, a.awaitHome)
 			// On a slow link, TCP alone can stall for longer than briefTry.
 			brief.relentOnce(func() bool { return c.Status().Node != "" }, a.timeout)

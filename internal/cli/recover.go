@@ -76,6 +76,7 @@ recovers.`,
 					return err
 				}
 				a.say("Signed. Tell everyone who has an alarm to run 'forkguard recover'.")
+				a.warnOfNoSpareRootKey(ctx, c)
 				return a.reportRecovery(c, r, true)
 			})
 		},

@@ -324,3 +324,11 @@ func newRootRemember(a *app) *cobra.Command {
 		},
 	}
 }
+
+// warnOfNoSpareRootKey follows a resume, which drops the root keys that either side of a fork has replaced.
+func (a *app) warnOfNoSpareRootKey(ctx context.Context, c *client.Client) {
+	p, err := c.Policy(ctx)
+	if err == nil && len(p.Charter.Keys) <= p.Charter.Threshold {
+		a.say("warning: every root key that is left must sign, so losing one would lose them all: run 'forkguard root add' now")
+	}
+}
