@@ -9,12 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // Alice has unsaved changes to "0123" when Bob saves. Each case runs with and without a look, which must not change how it ends.
 func TestANewOpenSeesWhatWasSavedBesideAnUnsavedChange(t *testing.T) {
 	add := func(t *testing.T, b, at string) { check(t, appendTo(b+at, "bob")) }
 	rewrite := func(t *testing.T, b, at string) { write(t, b+at, "Bob's") }
+	empty := func(t *testing.T, b, at string) { write(t, b+at, "") }
 	lockedEdit := func(t *testing.T, b, at string) {
 		f := open(t, b+at, os.O_RDWR)
 		check(t, flock(f, unix.LOCK_EX))
@@ -32,6 +34,7 @@ func TestANewOpenSeesWhatWasSavedBesideAnUnsavedChange(t *testing.T) {
 	}{
 		"rewrite, append":      {bob: add, seen: "Abob", kept: "Abob", final: "AAbob"},
 		"rewrite, rewrite":     {bob: rewrite, seen: "Bob's", kept: "A", final: "AA"},
+		"rewrite, emptied":     {bob: empty, seen: "", kept: "A", final: "AA"},
 		"rewrite, locked edit": {bob: lockedEdit, seen: "012B", kept: "A", final: "012B", wantErr: unix.EIO},
 		"shorter, append":      {cut: 3, bob: add, seen: "A12bob", kept: "A12bob", final: "AA2bob"},
 		"shorter, rewrite":     {cut: 3, bob: rewrite, seen: "Bob's", kept: "A12", final: "AA2"},
@@ -61,7 +64,7 @@ func TestANewOpenSeesWhatWasSavedBesideAnUnsavedChange(t *testing.T) {
 						wantContent(t, alice, c.kept)
 					}
 					writeAt(t, alice, "A", 1)
-					if looks && c.seen != "012B" { // Her draft now has the last word.
+					if looks && c.wantErr == nil { // Her draft now has the last word.
 						wantFile(t, a+at, c.final)
 					}
 					wantErr(t, alice.Close(), c.wantErr)
@@ -89,4 +92,17 @@ func TestALookBesideALargerSizeFailsNoEdit(t *testing.T) {
 	check(t, bob.Close())
 	check(t, alice.Close())
 	wantFile(t, b+"/f", "AB23\x00\x00")
+}
+
+func TestStatBesideAnUnsavedWriteAtTheEndCountsAnothersAppend(t *testing.T) {
+	openbug.Expect(t)
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "old;")
+	writeAt(t, open(t, a+"/f", os.O_WRONLY), "A", int64(len("old;")))
+	check(t, appendTo(b+"/f", "bob;"))
+	size := lstat(t, a+"/f").Size
+	wantFile(t, a+"/f", "old;bob;A")
+	if size < int64(len("old;bob;")) {
+		openbug.Shown(t, "stat gives %d bytes", size)
+	}
 }

@@ -80,6 +80,8 @@ type Node struct {
 	rivalHeard atomic.Pointer[time.Time]
 	// foreignersLogged has, for each message about one, when it was last true.
 	foreignersLogged sync.Map
+	// proposals has, by key, the rebuild.ID that each member was last heard to start under: see hearSibling.
+	proposals sync.Map
 
 	meters    frontend.Meters
 	blocks    *blocks.Store
@@ -141,6 +143,7 @@ func Start(c Config) (_ *Node, err error) {
 		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
 		IndexMemory:    c.TreeMemory / heap.TreePerIndex,
 		History:        history{n},
+		Cluster:        uint64(n.cluster.ID),
 		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
 		Voters:         n.voters,
 		CatchUp:        func() error { return n.Frontend().Freshen() },
@@ -280,6 +283,7 @@ func (n *Node) serve(conn *wire.Conn) {
 	}
 	if isNode && conn.Realm == n.endpoint.Realm {
 		n.membership.noteCall(conn.Peer)
+		n.proposals.Store(conn.Peer, n.cluster.ID)
 	}
 	switch {
 	case slices.Contains(frontend.Services, conn.Service):
@@ -378,6 +382,8 @@ type Stats struct {
 	History  HistoryStats
 	// CollectionFailing says that the last round of garbage collection failed.
 	CollectionFailing bool
+	// KeyFolderFails says that the node could not record a change of voters.
+	KeyFolderFails bool
 }
 
 // Drained reports whether the node is leaving, and others have its blocks, its history and its vote.
@@ -385,24 +391,34 @@ func (s Stats) Drained() bool {
 	return s.Blocks.Drained && !s.History.Needed && !slices.Contains(s.Log.Voters, s.ID)
 }
 
+func (s Stats) cannotDrain() bool {
+	return (s.Blocks.DiskHangs || s.Log.DiskFails) && !s.History.Needed && !s.Blocks.LastWithS3
+}
+
 // Ready reports whether the node serves, and could take the place of another that is lost.
 func (s Stats) Ready() bool {
-	return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore && !s.History.Fetching()
+	return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore && !s.History.Fetching() && !s.KeyFolderFails
 }
 
 // Trouble says what keeps the node from its work, or nothing.
 func (s Stats) Trouble() string {
 	if s.Blocks.OtherStore {
-		return strings.TrimSuffix("its S3 bucket or prefix is not that of most nodes, so it uploads nothing; give all nodes the same [s3]; "+s.Log.Trouble, "; ")
+		return strings.TrimSuffix("its S3 endpoint, bucket or prefix is not that of most nodes, so it uploads nothing; give all nodes the same [s3]; "+s.Log.Trouble, "; ")
 	}
 	if s.Blocks.LastWithS3 {
 		return strings.TrimSuffix("it cannot drain until an active node answers that has [s3]; give all nodes the same [s3]; "+s.Log.Trouble, "; ")
+	}
+	if s.Blocks.DiskHangs {
+		return cmp.Or(s.Log.Trouble, "its disk hangs, so the other nodes do without it")
 	}
 	if s.Blocks.IndexFull {
 		return strings.TrimSuffix("it has as many blocks as its memory allows, and takes more once some have been freed; "+s.Log.Trouble, "; ")
 	}
 	if s.Blocks.Full {
 		return strings.TrimSuffix("its disk is full, and it goes on by itself once there is room; "+s.Log.Trouble, "; ")
+	}
+	if s.KeyFolderFails {
+		return cmp.Or(s.Log.Trouble, "it cannot write to the folder with its key, so it would stop at the next change of voters; give that disk room")
 	}
 	if s.Log.Ready && s.Blocks.Refilling {
 		return strings.TrimSuffix("it serves, but the other nodes have yet to send it the blocks that it may lack, so replace no other disk for now; "+s.Log.Trouble, "; ")
@@ -436,7 +452,7 @@ func (n *Node) Stats() Stats {
 	case status.Ready:
 		status.Trouble = cmp.Or(status.Trouble, history.trouble(), n.zoneTrouble())
 	}
-	return Stats{n.self, status, b.frontend.Stats(), n.blocks.Stats(), history, b.collector.Failing.Load()}
+	return Stats{n.self, status, b.frontend.Stats(), n.blocks.Stats(), history, b.collector.Failing.Load(), r.generations.keyFolderFails.Load()}
 }
 
 // Close hands over what it can and stops.
