@@ -198,8 +198,10 @@ func (m *pastModel) restore() {
 	old := m.snapshots[i].tree
 	err := m.snapshots[i].view.Restore(m.ctx, "/", nil)
 	m.t.Log("restore", i, err)
-	m.allow(err, client.ErrOverQuota, client.ErrPermission, client.ErrPurged, client.ErrUnprotected, client.ErrExist)
-	lacking := m.lackingNames(m.snapshots[i])
+	lacking, isAnyTaken := m.lackingNames(m.snapshots[i])
+	if !isAnyTaken || !errors.Is(err, client.ErrExist) {
+		m.allow(err, client.ErrOverQuota, client.ErrPermission, client.ErrPurged, client.ErrUnprotected)
+	}
 	isRefused := errors.Is(err, client.ErrOverQuota) || errors.Is(err, client.ErrPermission)
 	after := m.readTree()
 	for name, before := range m.now {
@@ -232,8 +234,8 @@ func (m *pastModel) restore() {
 }
 
 // lackingNames returns those of a snapshot that cannot be restored, and those to which their files have been moved.
-func (m *pastModel) lackingNames(s pastSnapshot) map[string]bool {
-	lacking := map[string]bool{}
+func (m *pastModel) lackingNames(s pastSnapshot) (lacking map[string]bool, isAnyTaken bool) {
+	lacking = map[string]bool{}
 	for name, file := range s.tree {
 		isHidden := m.rules[path.Dir(name)].Protected && !s.rules[path.Dir(name)].Protected
 		lacking[name] = !file.isScratch && (isHidden || m.now[name].isScratch || m.purged[file.text])
@@ -242,10 +244,13 @@ func (m *pastModel) lackingNames(s pastSnapshot) map[string]bool {
 		for name, file := range s.tree {
 			present := m.now[name]
 			isTaken := present.id != file.id && present.text != file.text && s.tree.anyName(present.id, func(n string) bool { return lacking[n] })
-			lacking[name] = lacking[name] || isTaken && !file.isScratch
+			if isTaken && !file.isScratch && !lacking[name] {
+				lacking[name] = true
+				isAnyTaken = true
+			}
 		}
 	}
-	return lacking
+	return lacking, isAnyTaken
 }
 
 func (tree pastTree) anyName(id uint64, is func(name string) bool) bool {

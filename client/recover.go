@@ -158,15 +158,16 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if r.Forgotten, err = c.listCutOff(ctx, next.device, amendments); err != nil {
 		return nil, err
 	}
-	purged := c.ownPurges()
+	purged := c.device.KnownPolicy().Purged
 	d, err := c.device.Succeed(ctx, next.device, r.Evidence)
 	if err != nil {
 		return nil, err
 	}
 	c.replaceDevice(d)
 	c.keys.home.SetComparisons(nil) // they are of another generation, and only for show
-	if err := c.purgeAgain(ctx, purged); err != nil {
-		c.log.Warn("contents that this device had purged can be read again: remove their files, and purge them anew", "error", err)
+	// None is repeated unasked, since a thief's purge may be the very reason for a restore.
+	if undone := slices.DeleteFunc(slices.Clone(purged), policy.IsPurged); len(undone) > 0 {
+		c.log.Warn(`purges were cut off; if those were meant, an administrator must run "forkguard purge PATH" again`, "versions", len(undone))
 	}
 	return r, nil
 }

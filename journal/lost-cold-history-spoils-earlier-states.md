@@ -1,6 +1,6 @@
 # Lost cold history spoils earlier states
 
-Date: 2027-01-09. Status: fixed for snapshots and `purge`.
+Date: 2027-01-09. Status: fixed for `purge` and for new snapshots of warm states, else open.
 
 **Found by** the review of [cold history](history-in-three-copies.md).
 
@@ -9,8 +9,7 @@ Collection stopped, and beside an earlier snapshot for good.
 
 **Cause.** An old state is a later one with all changes since undone. Nothing else stored it, so a year-old snapshot rested on a year of blocks.
 
-**Fix: snapshots** (`ledger/snapshotcopy.go`). Each ledger keeps a spare copy of each cold snapshot. Mostly that is no work: pruning spares the checkpoint before it and the epochs in between, as it did before there was cold history.
-A new node, an upgraded one, or one whose state was cold before it became a snapshot, makes a checkpoint in the background, from cold history or else from another node.
+**Fix: snapshots** (`ledger/snapshotcopy.go`). Each ledger keeps a spare copy of each snapshot that it had while that was warm. That writes nothing: pruning spares the checkpoint before it and the epochs in between, as it did before there was cold history.
 Reads and sweeps use the copy, so a lost block before the horizon stops neither. No format changes.
 
 | other options, on paper | against |
@@ -19,8 +18,13 @@ Reads and sweeps use the copy, so a lost block before the horizon stops neither.
 | make the undo log again from the epochs | needs an earlier state, and the epochs expire |
 | count a missing copy as wanted | an upgrade would leave every node unready, and freeing nothing, until it had copied all |
 
-**What it costs.** Every node holds the directories that differ between snapshots, where three did. A snapshot's first read replays up to one checkpoint's epochs. Making a copy reads the whole tree once, and a node spends at most a quarter of its time on that.
+**What it costs.** Every node holds the directories that differ between snapshots, where three did. A snapshot's first read replays up to one checkpoint's epochs.
 None of this was timed. The chain still keeps its tables for snapshots too.
+
+**Tried and undone: making missing copies.** A new or upgraded node has no copy, and nor has any node if the state was cold before it became a snapshot. Each node made one in the background, with the code that fetches a state for a new ledger.
+That passed its tests. But an independent test interrupted it, and the node lost directories of the **present** tree, and then swept a present file's blocks. A failed fetch deletes every layer of its size. That size had once been a checkpoint, and later ones still rested on its layers.
+Detaching those directories first should remove that cause, and was not tried. All nodes do this work at once, on the layers that sweeps trust without a hash, so another slip would cost more than the bug. A next attempt should keep copies under keys of their own.
+`TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks` is expected to fail.
 
 **Fix: `purge`.** Its search goes on past lost history. It cannot then know that no other file had a version first, so it erases only with `--erase-shared`. It cannot know that it found all, so it exits with 1.
 
@@ -29,6 +33,6 @@ No code can make up for that. Only more copies could, and three are what a file 
 
 **Open: no block is freed until the lost epochs have expired**, which takes one retention period (`TestLostHistoryDoesNotStopSweeps`). A lost epoch may name any block that was stored by then, and a pack or a backup may bring it back.
 So to free what nothing names would destroy kept versions on a guess. Blocks that were first stored later are safe to free, but no node can tell them: repair and restores give a block a new date.
-That needs a birth date which travels with each copy, in packs, S3 and backups. It was not built.
+That needs a birth date which travels with each copy, in packs, S3 and backups. That is the fix, and it was not attempted.
 
-**Tests.** `TestALostBlockOfColdHistoryLeavesSnapshotsReadable`, `TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks`, `TestSnapshotsAndSweepsOutlastAllOfColdHistory`, `TestAPurgeErasesWhatItFindsBesideLostHistory`.
+**Tests.** `TestALostBlockOfColdHistoryLeavesSnapshotsReadable`, `TestSnapshotsAndSweepsOutlastAllOfColdHistory`, `TestAPurgeErasesWhatItFindsBesideLostHistory`.

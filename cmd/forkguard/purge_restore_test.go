@@ -1,16 +1,30 @@
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/openbug"
+)
+
+const purgeAndRestore = `forkguard dev up c --nodes 1; echo secret | bob put - /leak
+	alice snapshot add kept; bob rm /leak;` + backUp + "alice purge --yes /leak;" + restore
+
+func TestAResumeSaysThatAPurgeMustBeRepeated(t *testing.T) {
+	s := newShell(t)
+	s.ok(purgeAndRestore)
+	s.exits(0, "alice resume $(alice resume)", "Recovered", "forkguard purge PATH")
+	s.exits(1, "alice purge --yes /leak; alice cat --at kept /leak", "has purged")
+}
 
 func TestARestoreFromABackupUndoesNoPurge(t *testing.T) {
+	openbug.Expect(t)
 	s := newShell(t)
-	s.ok(`forkguard dev up c --nodes 1; echo secret | bob put - /old; echo secret | bob put - /present
-		alice snapshot add kept; bob rm /old;` + backUp + `
-		bob rm /present; alice purge --yes /old; alice purge --yes /present; bob ls /;` + restore)
-	s.exits(0, "alice resume $(alice resume)", "Recovered", "purge them anew", "/present")
-	s.exits(0, "bob recover", "Recovered")
-	s.exits(1, "bob cat --at kept /old", "purged")
-	s.prints("bob cat /present", "secret\n")
+	s.ok(purgeAndRestore)
+	s.ok("alice resume $(alice resume)")
+	if strings.Contains(s.ok("alice cat --at kept /leak || true"), "secret") {
+		openbug.Shown(t, "the purged version can be read again")
+	}
 }
 
 func TestCommandsGoOnPastAHiddenSymlink(t *testing.T) {

@@ -28,10 +28,7 @@ type sharedPast struct {
 	migrating sync.Mutex                       // held to make an undo log by replay
 	floor     atomic.Uint64                    // Prune has deleted nothing from this checkpoint on
 
-	// See snapshotcopy.go.
-	copies    atomic.Pointer[[]uint64] // the sizes of those that the last Prune has spared
-	copying   sync.RWMutex             // held to make one, and shared by walks over the files, which check no hashes
-	copyTurns atomic.Uint64            // rises before and after one is made
+	copies atomic.Pointer[[]uint64] // the sizes of the cold snapshots that the last Prune has spared
 }
 
 // ErrLeftOut is ErrLost for a block that only nodes can have which a rebuild has left out.

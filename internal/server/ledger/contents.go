@@ -63,8 +63,6 @@ func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFu
 	if err := l.checkNamesAllFiles(); err != nil {
 		return err
 	}
-	l.past.copying.RLock()
-	defer l.past.copying.RUnlock()
 	limits, policy := l.savedLimitsAndPolicy()
 	copies, err := l.withCopies(limits.retained(policy).Snapshots)
 	if err != nil {
@@ -119,8 +117,6 @@ func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
 // ServedContentsThrough is ServedContents for a caller that has its own way to read blocks.
 func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit ContentFunc) error {
 	visit = l.unlessPurged(visit)
-	l.past.copying.RLock()
-	defer l.past.copying.RUnlock()
 	saved := l.Saved()
 	if l.Tip().State.Policy.HadScratch() {
 		if err := l.visitFiles([]uint64{saved}, 0, pace, visit); err != nil {

@@ -27,8 +27,7 @@ const (
 type oldDirs struct {
 	*Ledger
 	size      uint64
-	isRewound bool   // that is no checkpoint: see rewind.go
-	copyTurns uint64 // the ledger's, at first
+	isRewound bool // that is no checkpoint: see rewind.go
 
 	opening  sync.Mutex
 	outlines boundedMap[*merkle.Node]
@@ -59,7 +58,6 @@ func (b *boundedMap[V]) put(dir format.Stamp, v V, weight, most int) {
 
 // viewOf completes a state that has only its vector and tally.
 func (l *Ledger) viewOf(h format.Header, s *state.State, disk *oldDirs) (_ *View, err error) {
-	disk.copyTurns = l.past.copyTurns.Load()
 	s.Files = merkle.Stub(h.Files, disk, uint64(rootDir))
 	s.Registry = merkle.Stub(h.Registry, disk, uint64(registryDir))
 	s.Policy, err = l.Policy(&h)
@@ -170,10 +168,6 @@ func (o *oldDirs) open(stub *merkle.Node, dir format.Stamp, items []dirItem, dep
 
 // explain says why a directory does not match its hash.
 func (o *oldDirs) explain(err error) error {
-	if o.mayBeRelaid() {
-		o.views.clear()
-		return errPruned
-	}
 	if o.isRewound {
 		return o.mismatch(err)
 	}

@@ -4,16 +4,13 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // A cold state rests on all of the undo log after it, and for a snapshot that grows without end. So each ledger also
-// keeps a copy of each cold snapshot, which needs no block: a checkpoint, and the epochs from there.
+// keeps a copy of each snapshot that it had while that was warm: a checkpoint, and the epochs from there.
 //
-//   - Prune spares every copy that is whole. CopySnapshot makes those that the ledger never had, or had pruned already.
+//   - Prune spares every copy that is whole. None is made afterwards: see journal/lost-cold-history-spoils-earlier-states.md.
 //   - A missing copy is not wanted, since the chain has the snapshot too. Nothing waits for it.
 
 // coldSnapshots returns, in order, the sizes of those that the chain holds.
@@ -81,43 +78,4 @@ func isAmong(sorted []uint64, size uint64) bool {
 
 func sortedTogether(some, others []uint64) []uint64 {
 	return slices.Sorted(slices.Values(slices.Concat(some, others)))
-}
-
-// mayBeRelaid reports whether CopySnapshot may have detached a directory since it was first read, and so moved its pages.
-func (o *oldDirs) mayBeRelaid() bool {
-	return o.copyTurns%2 == 1 || o.copyTurns != o.past.copyTurns.Load()
-}
-
-// UncopiedSnapshot returns the size of the first cold snapshot after a size that has no copy, or 0.
-// It passes over those that Prune or Backfill has yet to get past.
-func (l *Ledger) UncopiedSnapshot(after uint64) (uint64, error) {
-	limits, policy := l.savedLimitsAndPolicy()
-	for _, size := range limits.coldSnapshots(policy) {
-		if size <= after || size >= l.PrunedTo() || l.wanted.Load().unreplayed.passThrough(size) {
-			continue
-		}
-		if has, err := l.hasCopy(size); err != nil || !has {
-			return size, err
-		}
-	}
-	return 0, nil
-}
-
-// CopySnapshot makes a checkpoint of such a snapshot, from cold history or else from the sources.
-func (l *Ledger) CopySnapshot(size uint64, from Fetch) error {
-	from.Sources = slices.Concat([]Source{Local(l.Give)}, from.Sources)
-	f := l.newFetcher(from)
-	f.past.copying.Lock()
-	defer f.past.copying.Unlock()
-	f.reshaping.Lock()
-	defer f.reshaping.Unlock()
-	f.past.copyTurns.Add(1)
-	defer f.past.copyTurns.Add(1)
-	defer f.views.clear()
-	head := f.Head(size)
-	header, err := f.fetchHeader(head)
-	if err != nil {
-		return err
-	}
-	return f.fetchState(head, &header, func(b *batch, _ format.Vector) error { return b.Commit(pebble.Sync) })
 }

@@ -11,27 +11,15 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-func (c *cooler) copySnapshots(givers ...giver) {
-	c.prune()
-	for size := fx.Must(c.UncopiedSnapshot(0)); size > 0; size = fx.Must(c.UncopiedSnapshot(size)) {
-		fx.Must(0, c.CopySnapshot(size, from(givers...)))
-	}
-	c.EndLoan()
-}
-
-// Snapshots come and go, of warm states and of cold ones. In the end all of cold history is lost, and then the ledger too.
+// Snapshots of warm states come and go. In the end all of cold history is lost.
 func TestSnapshotsAndSweepsOutlastAllOfColdHistory(t *testing.T) {
 	seeds(t, 8, func(w *wanderer) {
 		c := newCooler(w)
 		for range 12 {
 			c.work(false)
 			size := c.Size() - c.rand.Uint64N(3)
-			if c.rand.IntN(2) == 0 {
-				size = 2 + c.rand.Uint64N(c.Size()-1)
-			}
 			c.snapshot(c.rand.Uint32N(uint32(min(len(c.Tip().State.Policy.Snapshots), 5))+1), size)
 			c.coolAll()
-			c.copySnapshots()
 		}
 		c.checkAnswers()
 		c.work(false)
@@ -43,11 +31,6 @@ func TestSnapshotsAndSweepsOutlastAllOfColdHistory(t *testing.T) {
 		defer twin.Close()
 		clear(c.blockStore.blocks)
 		c.Restart()
-		c.checkSnapshots(twin)
-
-		old := c.goOnWith(fx.Must(c.Target()), c.Ledger)
-		backfill(c.Ledger, old)
-		c.copySnapshots(old)
 		c.checkSnapshots(twin)
 	})
 }

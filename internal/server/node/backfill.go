@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"syscall"
 	"time"
 
@@ -20,12 +19,9 @@ const (
 	maxBackfillReserve = 8 << 30
 )
 
-// backfill fetches what a ledger wants, and deletes the damaged ledgers that it then makes needless. It returns when ctx ends.
+// backfill fetches what a ledger wants, and deletes the damaged ledgers that it then makes needless.
 func (r *replica) backfill(ctx context.Context, l *ledger.Ledger) {
 	n := r.node
-	var copying sync.WaitGroup
-	defer copying.Wait()
-	copying.Go(func() { r.copySnapshots(ctx, l) })
 	for pause := firstBackfillPause; l.Wants() || len(n.shelf.names(ownDamaged)) > 0; pause = min(2*pause, maxBackfillPause) {
 		began := time.Now()
 		if l.Wants() {
@@ -42,38 +38,10 @@ func (r *replica) backfill(ctx context.Context, l *ledger.Ledger) {
 	}
 }
 
-// copySnapshots keeps a ledger supplied with a copy of each cold snapshot, until ctx ends.
-func (r *replica) copySnapshots(ctx context.Context, l *ledger.Ledger) {
-	const lookEvery = time.Second
-	var size uint64
-	for pause := lookEvery; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
-		}
-		began := time.Now()
-		var err error
-		if size, err = l.UncopiedSnapshot(size); err == nil && size > 0 {
-			err = l.CopySnapshot(size, r.node.fetchOld(ctx))
-		}
-		pause = max(lookEvery, 3*time.Since(began)) // each copy reads a whole tree
-		if err != nil && ctx.Err() == nil {
-			r.node.config.Logger.Warn("cannot copy a snapshot into the ledger for now", "epoch", size, "error", err)
-			pause = max(pause, maxBackfillPause)
-		}
-	}
-}
-
-// fetchOld returns where old history comes from.
-func (n *Node) fetchOld(ctx context.Context) ledger.Fetch {
-	total, _ := n.disk()
-	return n.fetch(ctx, max(min(total/20, maxBackfillReserve), n.config.backfillReserve), n.shelfSources(), n.peerSources(ctx))
-}
-
 func (r *replica) backfillOnce(ctx context.Context, l *ledger.Ledger) {
 	n := r.node
-	from := n.fetchOld(ctx)
+	total, _ := n.disk()
+	from := n.fetch(ctx, max(min(total/20, maxBackfillReserve), n.config.backfillReserve), n.shelfSources(), n.peerSources(ctx))
 	from.Freshen = r.markers.catchUp
 	lackedAny := !l.Lack().IsZero()
 	err := l.Backfill(from, func() { r.retireDamaged(l) })

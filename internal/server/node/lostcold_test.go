@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestAPurgeErasesWhatItFindsBesideLostHistory(t *testing.T) {
@@ -33,19 +34,23 @@ func TestAPurgeErasesWhatItFindsBesideLostHistory(t *testing.T) {
 	}
 }
 
-func (c *coldCluster) awaitCopies() {
-	waitFor(c.ctx, c.t, "the node has copied the snapshots", func() bool { return fx.Must(c.Frontend(0).Ledger.UncopiedSnapshot(0)) == 0 })
+func (c *coldCluster) restartWarmFor(d time.Duration) {
+	c.Stop(0)
+	c.WarmFor = d
+	c.Restart(0)
 }
 
 func TestALostBlockOfColdHistoryLeavesSnapshotsReadable(t *testing.T) {
 	t.Parallel()
 	c := startCold(t, 1, nil)
 	alice := c.Client("alice")
+	briefly := c.WarmFor
+	c.restartWarmFor(time.Hour) // or on a slow machine the state could be cold before it is a snapshot
 	fx.Must(alice.WriteFile(c.ctx, "/empty", nil))
 	snapshot := fx.Must(alice.View(c.ctx))
 	fx.Must(0, alice.AddSnapshot(c.ctx, "kept", snapshot))
+	c.restartWarmFor(briefly)
 	c.awaitCold(0, fx.Must(alice.Apply(c.ctx, client.Remove("/empty"))).Epoch)
-	c.awaitCopies() // on a slow machine, the state can be cold before it is a snapshot
 	c.Stop(0)
 	blocks, kept := filepath.Join(c.data(0), "blocks"), filepath.Join(t.TempDir(), "blocks")
 	fx.Must(0, os.CopyFS(kept, os.DirFS(blocks)))
@@ -60,17 +65,19 @@ func TestALostBlockOfColdHistoryLeavesSnapshotsReadable(t *testing.T) {
 }
 
 func TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks(t *testing.T) {
+	openbug.Expect(t)
 	t.Parallel()
 	c := startCold(t, 1, nil)
 	alice := c.Client("alice")
 	snapshot := fx.Must(alice.ViewAt(c.ctx, c.epochs[0]))
 	fx.Must(0, alice.AddSnapshot(c.ctx, "kept", snapshot))
 	c.awaitCold(0, fx.Must(alice.WriteFile(c.ctx, "/later", nil)).Epoch)
-	c.awaitCopies()
 	c.Stop(0)
 	fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks")))
 	c.Restart(0)
-	if _, err := snapshot.Stat(c.ctx, "/plan"); err != nil {
-		t.Errorf("the snapshot gives: %v", err)
+	if _, err := snapshot.Stat(c.ctx, "/plan"); errors.Is(err, client.ErrLostHistory) {
+		openbug.Shown(t, "the snapshot gives: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
 	}
 }
