@@ -11,7 +11,7 @@ Each carries a bookmark: `watch` the last epoch that it has printed, and the ser
 
 **What was not built.** As a guest of `watch`, the mount would end with that. Listening anew on the same port would leave a moment in which another account can take a build cache's port.
 
-**Left.** Nothing moves under an alarm, for a mount of another account or container, or while `mount --at` or a command that streams its input runs there: those would end.
+**Left.** Nothing moves under an alarm, for a mount of another account or container, or while `mount --at` or a command that streams its input runs there: those would end (`mount-of-the-past-keeps-its-home-from-being-mounted` is expected to fail).
 HTTP requests that are under way at a move are cut off.
 
 **Test.** `watch-keeps-its-home-from-being-mounted`.
