@@ -27,6 +27,9 @@ So it fails if another device has saved its file under a fence since the lock wa
 and asked again for 10.2 s before it let go. A holder that asks is not waiting for a worker, so the ten seconds now count from its last refusal, up to a minute in all.
 With seed 52012, 65 calls failed for the lock of a mount that had been killed. Strangers now wait 15 s for those too (`bystander-outwaits-an-earlier-mounts-lock`).
 
+An independent test of this fix found that a holder which had forked into the background passed for a stranger: its append under a lost lock was saved, and its save under a good one was replaced.
+A process that has the lock's descriptor now counts as its holder (`daemons-append-under-a-lost-lock-is-saved`, `daemons-save-under-its-lock-is-replaced`).
+
 **Cost.** An unrelated worker hears of the loss ten seconds later. So does a stranger, if its waiting call holds something that the holder needs, such as the kernel's lock on a directory.
 
 **Why the rest stays.** Waiting for ever would hang every holder that has a worker, with no error to anybody. Commands such as `put` do not wait.

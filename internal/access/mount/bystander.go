@@ -28,11 +28,47 @@ const (
 	earlierLockGrace = 15 * time.Second
 )
 
-// isKin reports whether a process with some ancestors descends from one that has taken l, or has opened
-// its file for that, as a shell does. Processes that the mount cannot see all count as one. The caller holds mu.
+// isKin reports whether a process with some ancestors descends from one that has taken l, has opened its file for that, as a
+// shell does, or has inherited that descriptor, as a daemon has. Processes that the mount cannot see all count as one. The caller holds mu.
 func (l *fileLock) isKin(lineage []uint32) bool {
 	isAncestor := func(opener uint32) bool { return slices.ContainsFunc(lineage, kernel.Thread(opener).IsIn) }
-	return slices.Contains(lineage, l.pid) || slices.ContainsFunc(l.openers, isAncestor)
+	return slices.Contains(lineage, l.pid) || slices.ContainsFunc(l.openers, isAncestor) || slices.ContainsFunc(lineage, l.isHeir)
+}
+
+// heirs says which processes have the descriptor through which a lock was first taken.
+type heirs struct {
+	descriptor kernel.Search
+	known      map[uint32]bool // nil until the lock is granted
+}
+
+// maxKnownHeirs is how many answers a lock remembers.
+const maxKnownHeirs = 256
+
+// noteTakenThrough records a handle through which l is granted. The caller holds mu.
+func (f *fileSystem) noteTakenThrough(l *fileLock, h handle) {
+	l.openers = appendNew(l.openers, h.opener)
+	if l.heirs.known == nil {
+		opening := kernel.Opening{Mode: h.accessMode, At: h.openedAt}
+		l.heirs = heirs{kernel.Search{File: f.conn.FileID(l.node.inode()), Opening: opening, MayBeServed: true}, map[uint32]bool{}}
+	}
+}
+
+// isHeir reports whether a process has inherited l's descriptor. One that cannot be looked into may have, once the taker has ended. The caller holds mu.
+func (l *fileLock) isHeir(process uint32) bool {
+	isHeir, known := l.heirs.known[process]
+	isTakersAlone := l.key.kind == client.RangeLock && !kernel.Thread(l.pid).HasEnded() // Most of that kind are not inherited.
+	if known || l.heirs.known == nil || isTakersAlone {
+		return isHeir
+	}
+	if l.heirs.descriptor.MayPrecede(process) {
+		isOpen, isVisible := l.heirs.descriptor.IsOpenIn(process)
+		isHeir = isOpen || !isVisible && kernel.Thread(l.pid).HasEnded()
+	}
+	if len(l.heirs.known) == maxKnownHeirs {
+		clear(l.heirs.known)
+	}
+	l.heirs.known[process] = isHeir
+	return isHeir
 }
 
 // A lockTest reports whether some work is known to be done under a lock. Its caller holds mu.

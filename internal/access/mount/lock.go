@@ -63,8 +63,11 @@ type fileLock struct {
 	// dropped has the nodes whose writes under it were given up, until an unlock has reported that.
 	dropped []*node
 	// outdated is set once it is lost, and its node is known not to show the newest version.
-	outdated              bool
-	openers               []uint32  // the threads that have opened the handles through which it was taken
+	outdated bool
+	openers  []uint32 // the threads that have opened the handles through which it was taken
+	heirs    heirs
+	// showsWaitFor is the range that it shows other machines this mount to be waiting for, or nil: see waiters.go.
+	showsWaitFor          *client.Range
 	firstMet, lastRefused time.Time // see lostLockGrace
 }
 
@@ -609,7 +612,7 @@ func (f *fileSystem) take(ctx context.Context, l *fileLock, r client.Range, hand
 		stillHeld := local || len(uncovered(r, l.shared.Ranges())) == 0
 		if err == nil && stillHeld && !f.isBlocked(n, l, r) {
 			l.add(r, handle)
-			l.openers = appendNew(l.openers, f.handles[handle].opener)
+			f.noteTakenThrough(l, f.handles[handle])
 			l.local = local
 			f.wakeLockWaiters() // A downgrade releases too.
 			return nil, nil

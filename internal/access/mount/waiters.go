@@ -19,6 +19,8 @@ const (
 	longWait = time.Second
 	// longestYield is how long a mount holds back for a waiter, which any reader can pretend to be.
 	longestYield = 2 * time.Second
+	// maxMirrors bounds those that a mount holds, as they count among its locks.
+	maxMirrors = 8
 	// afterVainYield is how long it then looks for none.
 	afterVainYield = 10 * time.Second
 )
@@ -41,16 +43,44 @@ func (f *fileSystem) waitInSight(waiting context.Context, l *fileLock, r client.
 	waiting, stop := context.WithCancel(waiting)
 	defer stop()
 	go func() {
-		if pause(waiting, longWait) != nil {
-			return
-		}
-		mirror := f.mirrorLock(l)
-		if mirror.TryLock(waiting, mirrorOf(r, false)) == nil { // Otherwise it only races.
-			<-waiting.Done()
-			_ = mirror.Unlock(f.life, mirrorOf(r, false)) // It fails only if that is lost, or the device has stopped.
+		for pause(waiting, longWait) == nil {
+			f.showWait(waiting, l, mirrorOf(r, false))
 		}
 	}()
 	return l.shared.Lock(waiting, r)
+}
+
+// showWait holds a mirror until the wait ends, unless other waiters here hold that one, or too many.
+func (f *fileSystem) showWait(waiting context.Context, l *fileLock, mirrored client.Range) {
+	if !f.beginShowing(l, mirrored) {
+		return
+	}
+	mirror := f.mirrorLock(l)
+	if mirror.TryLock(waiting, mirrored) == nil {
+		defer mirror.Unlock(f.life, mirrored) // It fails only if that is lost, or the device has stopped.
+	}
+	<-waiting.Done() // One that is refused only races.
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l.showsWaitFor = nil
+}
+
+func (f *fileSystem) beginShowing(l *fileLock, mirrored client.Range) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	shown := 0
+	for _, other := range f.locks {
+		if other.showsWaitFor == nil {
+			continue
+		}
+		shown++
+		isSame := other.key.file == l.key.file && other.key.kind == l.key.kind && *other.showsWaitFor == mirrored
+		if isSame || shown == maxMirrors {
+			return false
+		}
+	}
+	l.showsWaitFor = &mirrored
+	return true
 }
 
 // yieldToWaiters comes before a call that may wait asks for r.

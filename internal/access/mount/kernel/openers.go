@@ -38,9 +38,10 @@ func FindProcess(id uint32) Process {
 	return p
 }
 
+const tick = 10 * time.Millisecond // USER_HZ
+
 // Uptime returns the present time in the unit of [Process.Started].
 func Uptime() uint64 {
-	const tick = 10 * time.Millisecond // USER_HZ
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // Every Linux has that clock.
 	return uint64(now.Nano() / int64(tick))
@@ -87,6 +88,13 @@ type Opening struct {
 // mayHaveReached reports whether a process has made the open, or is young enough to have inherited it.
 func (o Opening) mayHaveReached(process uint32) bool {
 	return o.By == 0 || process == o.By || FindProcess(process).Started >= o.At
+}
+
+// MayPrecede reports false if a process is known to be older than the open. It goes by the age of the process's folder,
+// since FindProcess waits for an execve, which may be waiting for the mount to close a file.
+func (o Opening) MayPrecede(process uint32) bool {
+	info, err := os.Stat(fmt.Sprint("/proc/", process))
+	return err == nil && time.Since(info.ModTime()) < time.Duration(Uptime()-o.At)*tick+time.Second
 }
 
 // fits reports whether a descriptor's fdinfo has the open's rights.

@@ -3,6 +3,7 @@
 package kernel
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"runtime"
@@ -27,15 +28,27 @@ type systemCall struct {
 	stack  uint64
 }
 
-// call returns the system call in which the thread is waiting, if that is known. A request
-// can arrive before its thread has gone to sleep, for which this waits up to a limit.
+// call returns the system call in which the thread is waiting, if that is known within a limit. A request can arrive
+// before its thread has gone to sleep. And before Linux 5.7 the file cannot be read until an execve has ended.
 func (t Thread) call(limit time.Duration) (c systemCall, known bool) {
-	for began := time.Now(); ; time.Sleep(50 * time.Microsecond) {
-		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t)) // If that fails, there are no numbers.
-		if string(text) != "running\n" || time.Since(began) > limit {
-			_, err := fmt.Sscan(string(text), &c.number, &c.args[0], &c.args[1], &c.args[2], &c.args[3], &c.args[4], &c.args[5], &c.stack)
-			return c, err == nil && c.stack != 0 // A worker of io_uring has no stack, and shows its maker's call.
+	ctx, stop := context.WithTimeout(context.Background(), limit)
+	defer stop()
+	lines := make(chan string, 1)
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Microsecond) {
+			text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t)) // If that fails, there are no numbers.
+			if string(text) != "running\n" {
+				lines <- string(text)
+				return
+			}
 		}
+	}()
+	select {
+	case line := <-lines:
+		_, err := fmt.Sscan(line, &c.number, &c.args[0], &c.args[1], &c.args[2], &c.args[3], &c.args[4], &c.args[5], &c.stack)
+		return c, err == nil && c.stack != 0 // A worker of io_uring has no stack, and shows its maker's call.
+	case <-ctx.Done():
+		return c, false
 	}
 }
 
@@ -49,7 +62,7 @@ func (t Thread) IsNotRenaming() bool {
 
 // IsOnlyReading reports whether the thread is known to be in stat, or to be opening something for reading.
 func (t Thread) IsOnlyReading() bool {
-	c, known := t.call(time.Millisecond)
+	c, known := t.call(5 * time.Millisecond)
 	opensToRead := c.number == unix.SYS_OPENAT && c.args[2]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) == unix.O_RDONLY
 	return known && (opensToRead || c.number == unix.SYS_STATX || slices.Contains(readingCalls[runtime.GOARCH], c.number))
 }
