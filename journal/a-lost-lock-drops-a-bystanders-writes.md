@@ -17,22 +17,23 @@ That worker sends the mount just the requests that a stranger would, and has the
 
 **Fix.** A holder that lets go while a call is pending cannot have relied on that call: on a local disk too it could have come after the unlock. So such a call waits, and is then repeated.
 A holder that does wait for its worker never lets go. After ten seconds the call fails as before, and the draft is copied to `unsaved/`.
-The lock's own process, its descendants, and writers of the locked file fail at once. Pages of a mapping have no author, and do so unless only strangers have the file open.
+The lock's own process, its descendants, and writers of the locked file fail at once. So do the pages of a mapping, for which no call may be waiting.
 
-A `write` only goes into the draft, and does not wait: the kernel holds a page for it that the unlock may need. A draft that is still open at the unlock is
-[late](unlock-does-not-save-a-childs-file.md), as after any unlock. One that was begun after the lock had lapsed may start from the next holder's version, and yet rest on an older read.
-So it fails if another device has saved its file under a fence since the lock was asked for.
+A `write` that has gone into a draft does not return while a lock has lapsed: it waits until that is renewed, or lost and released. If that takes too long it returns, and its draft is then dropped with the lock.
+So a draft that outlasts a lost lock has only writes from while that was certain, or that were pending at its release. It is [late](unlock-does-not-save-a-childs-file.md), as after any unlock.
 
-**What failed.** With seed 5301 one `msync` still failed, as all mappings counted as the holder's. With seed 5311, 16 calls failed together: SQLite takes `EIO` on its WAL index for "busy",
+**What failed.** At first a `write` returned at once, and only its save waited. The holder could then rely on it and let go, and a worker's append followed the next holder's. Strangers' mapped pages had the same fault.
+With seed 5311, 16 calls failed together: SQLite takes `EIO` on its WAL index for "busy",
 and asked again for 10.2 s before it let go. A holder that asks is not waiting for a worker, so the ten seconds now count from its last refusal, up to a minute in all.
 With seed 52012, 65 calls failed for the lock of a mount that had been killed. Strangers now wait 15 s for those too (`bystander-outwaits-an-earlier-mounts-lock`).
 
 An independent test of this fix found that a holder which had forked into the background passed for a stranger: its append under a lost lock was saved, and its save under a good one was replaced.
 A process that has the lock's descriptor now counts as its holder (`daemons-append-under-a-lost-lock-is-saved`, `daemons-save-under-its-lock-is-replaced`).
 
-**Cost.** An unrelated worker hears of the loss ten seconds later. So does a stranger, if its waiting call holds something that the holder needs, such as the kernel's lock on a directory.
+**Cost.** An unrelated worker hears of the loss ten seconds later. So does a stranger, if its waiting call holds something that the holder needs, such as the kernel's lock on a directory or a log.
+A stranger's `msync` can still fail. While a lock is held, an outage holds up strangers' writes for ten seconds in each minute.
 
 **Why the rest stays.** Waiting for ever would hang every holder that has a worker, with no error to anybody. Commands such as `put` do not wait.
 
-**Tests.** `lost-lock-fails-a-bystanders-close`, `TestAStrangersCallsWaitForALostLockToBeReleased` and `TestAWorkerThatBeginsAfterTheLossReplacesNothingOfTheNextHolders`.
+**Tests.** `lost-lock-fails-a-bystanders-close`, `TestAStrangersCallsWaitForALostLockToBeReleased` and `TestAnUnrelatedWorkersWritesUnderALostLockAreNotSaved`, `waiting-bystander-blocks-the-holder-and-loses-its-line`.
 `TestAStrangerSavesNothingUntilALostLockIsReleased` is unchanged, and demands the failure after the wait.

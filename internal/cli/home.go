@@ -324,7 +324,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 			defer a.move.immovables.Add(-1)
 		}
 		run := &app{
-			move: move{bookmark: r.Bookmark, port: r.Port()},
+			move: move{bookmark: r.Bookmark, port: r.Port(), hasHappened: r.Moved, tellGuest: s.Mark, host: &a.move},
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
 			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID(), process: r.Process.LocalID()},
 		}
@@ -332,7 +332,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		code := run.run(ctx)
 		outlivesHost := run.stays && (holding.Err() != nil || residing.Err() != nil)
 		if code == 0 && outlivesHost && r.Movable && (r.Moved || a.move.isClaimed.Load()) {
-			s.MoveOn(run.move.bookmark)
+			s.MoveOn()
 			return 0
 		}
 		if code == 0 && outlivesHost && !run.brief {

@@ -48,10 +48,13 @@ func (a *app) gossip(ctx context.Context, c *client.Client) (stop func(), err er
 	}
 	p := client.Peering{Peers: append(s.Peers, a.peering.peers...), Every: a.peering.every}
 	if addr := cmp.Or(a.peering.listen, s.Listen); addr != "" {
-		if p.Listener, err = net.Listen("tcp", addr); err != nil {
+		switch p.Listener, err = net.Listen("tcp", addr); {
+		case err == nil:
+			a.move.notesPort.Store(int32(p.Listener.Addr().(*net.TCPAddr).Port))
+			a.say("forkguard: swapping notes at %s", p.Listener.Addr())
+		case !a.move.hostListensAt(addr):
 			return nil, fmt.Errorf("listening for notes: %w", err)
 		}
-		a.say("forkguard: swapping notes at %s", p.Listener.Addr())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup

@@ -3,8 +3,11 @@ package cli
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"net"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,9 +27,27 @@ type move struct {
 	bookmark    string   // where the command is to go on, or "" until it has begun
 	port        *os.File // on which it serves, or nil
 
+	// These are set where a host runs the command.
+	tellGuest func(bookmark string)
+	host      *move
+
 	// These are a host's.
+	notesPort  atomic.Int32 // on which it swaps notes, or 0
 	isClaimed  atomic.Bool  // it is leaving the home to a mount
 	immovables atomic.Int32 // its guests that would end if it did
+}
+
+// mark records where the command is to go on.
+func (m *move) mark(bookmark string) {
+	m.bookmark = bookmark
+	if m.tellGuest != nil {
+		m.tellGuest(bookmark)
+	}
+}
+
+// hostListensAt reports whether the command has moved to a host that has taken over its port for notes.
+func (m *move) hostListensAt(addr string) bool {
+	return m.hasHappened && m.host != nil && strings.HasSuffix(addr, fmt.Sprint(":", m.host.notesPort.Load()))
 }
 
 // stayWithClient is holdClient for a command that can as well be the guest of
@@ -51,6 +72,9 @@ func (a *app) stayOnce(ctx context.Context, do job) (movesOn bool, err error) {
 	}
 	err = a.relay(ctx, visit)
 	a.move.bookmark, movesOn = visit.Bookmark()
+	if a.move.hasHappened && errors.Is(err, cmdproxy.ErrHostGone) {
+		return true, nil
+	}
 	return movesOn, err
 }
 
@@ -107,7 +131,7 @@ func (a *app) keepPort(addr string) (release func(), err error) {
 func (a *app) keptSecret() (secret string, isNew bool) {
 	isNew = a.move.bookmark == ""
 	if isNew {
-		a.move.bookmark = rand.Text()
+		a.move.mark(rand.Text())
 	}
 	return a.move.bookmark, isNew
 }

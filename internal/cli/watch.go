@@ -80,8 +80,10 @@ func (a *app) printChanges(ctx context.Context, c *client.Client, arg string, as
 	if err != nil {
 		return err
 	}
-	defer func() { a.move.bookmark = watcher.Bookmark() }()
+	mark := func() { a.move.mark(watcher.Bookmark()) }
+	defer mark()
 	for {
+		mark()
 		changes, err := watcher.Next(ctx)
 		if err != nil {
 			return err

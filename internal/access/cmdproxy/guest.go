@@ -42,7 +42,7 @@ func Ask(ctx context.Context, home string, r Request) *Visit {
 	l := newLink(&lender{c.(*net.UnixConn), r.port})
 	if l.send(r) == nil {
 		if m, err := l.receive(); err == nil && m.Kind == accepted {
-			return &Visit{link: l}
+			return &Visit{link: l, bookmark: r.Bookmark}
 		}
 	}
 	c.Close()
@@ -71,8 +71,9 @@ func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
 			s.Err.Write(m.Data)
 		case wantInput:
 			wanted <- struct{}{}
-		case movesOn:
+		case bookmark:
 			v.bookmark = string(m.Data)
+		case movesOn:
 			v.movesOn = true
 		case exited:
 			return m.Code, nil

@@ -19,8 +19,9 @@ const maxGuests = 256
 type Streams struct {
 	In       io.Reader
 	Out, Err io.Writer
-	// MoveOn, which only a host has, tells the guest to go on elsewhere once this run has ended.
-	MoveOn func(bookmark string)
+	// Only a host has these. Mark tells the guest how far the command has come, and MoveOn to go on elsewhere once this run has ended.
+	Mark   func(bookmark string)
+	MoveOn func()
 }
 
 // A Host runs commands for guests.
@@ -154,8 +155,9 @@ func (h Host) attend(ctx context.Context, c *borrower, desk *reception) {
 		defer cancel()
 		in.listen()
 	}()
-	moveOn := func(bookmark string) { l.send(message{Kind: movesOn, Data: []byte(bookmark)}) }
-	code := h.Run(ctx, r, Streams{in, guestOutput{l, stdout}, guestOutput{l, stderr}, moveOn})
+	mark := func(text string) { l.send(message{Kind: bookmark, Data: []byte(text)}) }
+	moveOn := func() { l.send(message{Kind: movesOn}) }
+	code := h.Run(ctx, r, Streams{in, guestOutput{l, stdout}, guestOutput{l, stderr}, mark, moveOn})
 	l.send(message{Kind: exited, Code: code})
 }
 

@@ -91,6 +91,7 @@ const (
 	interrupted
 	// From the host, before exited.
 	movesOn
+	bookmark
 )
 
 type message struct {

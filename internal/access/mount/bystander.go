@@ -16,6 +16,7 @@ import (
 // A program that is not known to work under a lost lock may do so all the same, so nothing of its is saved
 // while that is held. But its call need not fail. It waits: a holder that lets go before the call has
 // returned cannot have relied on it. One that does wait for it never lets go, and then the call fails.
+// So no write returns while a lock may be lost, unless its draft is dropped with that lock.
 // See journal/a-lost-lock-drops-a-bystanders-writes.md.
 
 const (
@@ -75,14 +76,9 @@ func (l *fileLock) isHeir(process uint32) bool {
 type lockTest func(*fileLock) bool
 
 // worksUnder returns the lockTest of a request for n.
-func (f *fileSystem) worksUnder(n *node, by author) lockTest {
+func (by author) worksUnder(n *node) lockTest {
 	known := new(authorship)
-	return func(l *fileLock) bool {
-		if by.mapped {
-			return l.key.file == n.lockedAs() || f.isMappedByKin(l, n, known)
-		}
-		return l.key.file == n.lockedAs() || l.isKin(known.lineageOf(by.thread))
-	}
+	return func(l *fileLock) bool { return l.key.file == n.lockedAs() || l.isKin(known.lineageOf(by.thread)) }
 }
 
 // isMappedByKin reports whether l's kin may have written n's pages, which have no author. A mapping
@@ -122,20 +118,55 @@ func (f *fileSystem) noteRefusal(process uint32) {
 	}
 }
 
-// withoutAwaited leaves out the lost locks that a save would wait for. They need not refuse what only goes into a draft.
-func (f *fileSystem) withoutAwaited(locks []*fileLock, isUnder lockTest) []*fileLock {
-	return slices.DeleteFunc(locks, func(l *fileLock) bool {
-		if !l.lost() {
-			return false
+// outlastLapses keeps a change to n's draft from returning until each of some locks is known to be held, or is released.
+// One for which it cannot wait becomes a fence of that draft.
+func (f *fileSystem) outlastLapses(ctx context.Context, n *node, isUnder lockTest, locks []*fileLock) {
+	for _, l := range locks {
+		if l.isCertain() || f.outlastLapse(ctx, n, isUnder, l) {
+			continue
 		}
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		return !isUnder(l) && l.graceLeft() > 0
-	})
+		_ = n.with(f.life, func() error { // fails only if the mount has ended
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if d := n.draft; d != nil {
+				d.fences = appendNew(d.fences, l)
+				f.underLocks[n] = struct{}{}
+			}
+			return nil
+		})
+	}
 }
 
-// outlastLostLocks repeats an attempt that other programs' lost locks have failed, once those are released.
-func (f *fileSystem) outlastLostLocks(ctx context.Context, isUnder lockTest, attempt func() error) error {
+// isCertain reports whether no other machine can have l.
+func (l *fileLock) isCertain() bool { return l.shared.Held() && !l.lost() }
+
+// outlastLapse reports whether n's draft needs no new fence for l, which is not certain.
+func (f *fileSystem) outlastLapse(ctx context.Context, n *node, isUnder lockTest, l *fileLock) bool {
+	f.mu.Lock()
+	isSettled := n.draft == nil || slices.Contains(n.draft.fences, l)
+	if !isSettled && time.Since(l.doubted) > longestGrace { // In a long outage, most writes do not wait.
+		l.doubted = time.Now()
+	}
+	patience := lostLockGrace - time.Since(l.doubted)
+	f.mu.Unlock()
+	if isSettled {
+		return true
+	}
+	learnOfLosses(ctx, []*fileLock{l}, patience)
+	if l.lost() {
+		return f.awaitLostLock(ctx, n, l, isUnder)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !l.isCertain() {
+		return len(l.shared.Ranges()) == 0 && !l.lost() // It was released in good order.
+	}
+	l.doubted = time.Time{}
+	return true
+}
+
+// outlastLostLocks repeats an attempt on n that other programs' lost locks have failed, once those are released.
+func (f *fileSystem) outlastLostLocks(ctx context.Context, n *node, isUnder lockTest, attempt func() error) error {
 	for {
 		released := f.lostReleased.Load()
 		before := f.heldLocks()
@@ -148,7 +179,7 @@ func (f *fileSystem) outlastLostLocks(ctx context.Context, isUnder lockTest, att
 			learnOfLosses(ctx, locks, lostLockGrace) // A refusal can come before the device knows which lock it has lost.
 		}
 		for _, l := range locks {
-			if l.lost() && !f.awaitLostLock(ctx, l, isUnder) {
+			if l.lost() && !f.awaitLostLock(ctx, n, l, isUnder) {
 				return cmp.Or(ctx.Err(), err)
 			}
 		}
@@ -168,12 +199,17 @@ func learnOfLosses(ctx context.Context, locks []*fileLock, limit time.Duration) 
 }
 
 // awaitLostLock reports whether l is another program's, and was released in time.
-func (f *fileSystem) awaitLostLock(ctx context.Context, l *fileLock, isUnder lockTest) bool {
+func (f *fileSystem) awaitLostLock(ctx context.Context, n *node, l *fileLock, isUnder lockTest) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if isUnder(l) {
 		return false
 	}
+	l.awaitedOn = append(l.awaitedOn, n)
+	defer func() {
+		i := slices.Index(l.awaitedOn, n)
+		l.awaitedOn = slices.Delete(l.awaitedOn, i, i+1)
+	}()
 	isReleased := func() bool { return len(l.ranges) == 0 }
 	for !isReleased() && l.graceLeft() > 0 && ctx.Err() == nil {
 		grace, stop := context.WithTimeout(ctx, l.graceLeft())

@@ -13,9 +13,9 @@ import (
 
 // A bystanding is two machines, on the first of which a child of the test holds a lock. The test's own process is a stranger to that.
 type bystanding struct {
-	first   *mounted
-	a, b    string
-	release func()
+	first *mounted
+	a, b  string
+	letGo func() error
 }
 
 func newBystanding(t *testing.T) bystanding {
@@ -24,8 +24,7 @@ func newBystanding(t *testing.T) bystanding {
 	first := startMount(t, c.Home("alice"))
 	s := bystanding{first: first, a: first.dir, b: startMount(t, c.Home("bob")).dir}
 	run(t, s.b, `touch lock; for f in one two three four; do printf .... >$f; done`)
-	finish := startJob(t, s.a, `exec 9<lock; flock 9; pause; flock -u 9`)
-	s.release = func() { check(t, finish()) }
+	s.letGo = startJob(t, s.a, `exec 9<lock; flock 9; pause; flock -u 9`)
 	return s
 }
 
@@ -37,10 +36,11 @@ func TestAStrangersCallsWaitForALostLockToBeReleased(t *testing.T) {
 	met := time.Now()
 	wantErr(t, os.Chmod(s.a+"/lock", 0o600), unix.EIO) // So the mount knows of its loss.
 
-	_, err := log.WriteString("more")
-	check(t, err)
-	writeAt(t, edited, "ed", 0)
-	calls := []func() error{log.Sync, edited.Close, func() error { return os.Mkdir(s.a+"/dir", 0o755) }}
+	calls := []func() error{
+		func() error { _, err := log.WriteString("more"); return errors.Join(err, log.Sync()) },
+		func() error { _, err := edited.WriteString("ed"); return errors.Join(err, edited.Close()) },
+		func() error { return os.Mkdir(s.a+"/dir", 0o755) },
+	}
 	results := make(chan error, len(calls))
 	for _, call := range calls {
 		go func() { results <- call() }()
@@ -49,7 +49,7 @@ func TestAStrangersCallsWaitForALostLockToBeReleased(t *testing.T) {
 		wantFile(t, s.b+"/one", "....")
 		wantFile(t, s.b+"/two", "....")
 	}
-	s.release()
+	check(t, s.letGo())
 	isLate := time.Since(met) >= 10*time.Second
 	failure := errors.Join(<-results, <-results, <-results)
 	if isLate {
@@ -61,16 +61,24 @@ func TestAStrangersCallsWaitForALostLockToBeReleased(t *testing.T) {
 	check(t, os.Remove(s.b+"/dir"))
 }
 
-func TestAWorkerThatBeginsAfterTheLossReplacesNothingOfTheNextHolders(t *testing.T) {
+// The holder waits for its worker's writes, and lets go before their files are closed.
+func TestAnUnrelatedWorkersWritesUnderALostLockAreNotSaved(t *testing.T) {
 	s := newBystanding(t)
-	takeFromPaused(t, s.first, s.b+"/lock", func() { write(t, s.b+"/one", "Bobs") })
-	late := open(t, s.a+"/one", os.O_RDWR)
-	_, refusal := late.WriteAt([]byte("late"), 0)
-	s.release()
-	if late.Close() == nil && refusal == nil {
-		t.Error("the worker has heard of no loss")
+	files := []*os.File{open(t, s.a+"/one", os.O_WRONLY|os.O_APPEND), open(t, s.a+"/two", os.O_RDWR)}
+	takeFromPaused(t, s.first, s.b+"/lock", func() {})
+	var refusals []error
+	for _, file := range files {
+		_, err := file.WriteString("late")
+		refusals = append(refusals, err)
 	}
-	wantFile(t, s.b+"/one", "Bobs")
+	_ = s.letGo() // It fails if it has dropped those writes.
+	for i, file := range files {
+		if file.Close() == nil && refusals[i] == nil {
+			t.Errorf("the worker has heard of no loss in %s", file.Name())
+		}
+	}
+	wantFile(t, s.b+"/one", "....")
+	wantFile(t, s.b+"/two", "....")
 }
 
 func TestAnEditThatOutlivesALockUndoesNothingOfTheNextHolders(t *testing.T) {
@@ -91,7 +99,7 @@ func TestAnEditThatOutlivesALockUndoesNothingOfTheNextHolders(t *testing.T) {
 	memory, err := unix.Mmap(int(mapped.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	check(t, err)
 	copy(memory, "A")
-	s.release()
+	check(t, s.letGo())
 	wantFile(t, s.b+"/one", "....")
 	check(t, nextHolder())
 

@@ -4,7 +4,6 @@ package mount
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -69,39 +68,6 @@ func (f *fileSystem) mayBeFencedSince(ctx context.Context, n *node, old *client.
 		return v.Info != nil && !reached && !isFenced
 	})
 	return !reached, err
-}
-
-// lapsedLocks returns the locks that programs take for theirs, and that another machine may have by now. The caller holds mu.
-func (f *fileSystem) lapsedLocks() (lapsed []*fileLock) {
-	for _, l := range f.locks {
-		if len(l.ranges) > 0 && !l.local && !l.shared.Held() {
-			lapsed = append(lapsed, l)
-		}
-	}
-	slices.SortFunc(lapsed, func(a, b *fileLock) int { return cmp.Compare(a.askedAt, b.askedAt) })
-	return lapsed
-}
-
-// checkLapses comes before a save. A draft that was begun after a lock had gone may start from the next holder's
-// version, and yet rest on what was read before that. It fails if there is such a version. The caller holds n's lock.
-func (f *fileSystem) checkLapses(ctx context.Context, n *node) error {
-	d := n.draft
-	oldest := slices.IndexFunc(d.lapsed, (*fileLock).lost)
-	if oldest < 0 || !d.positioned || d.locked || n.isNew {
-		return nil
-	}
-	status := f.client.Status()
-	var overtaken bool
-	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
-		isLater := v.Epoch > d.lapsed[oldest].askedAt
-		isOwn := v.User == status.User && v.Device == status.Device
-		overtaken = isLater && v.Locked && !isOwn
-		return isLater && !overtaken
-	})
-	if overtaken {
-		return client.ErrLockLost
-	}
-	return err
 }
 
 // differIn reports whether two versions have other bytes somewhere in some extents. What lies beyond an end counts as zeros.

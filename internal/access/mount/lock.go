@@ -39,10 +39,9 @@ type lockKey struct {
 // A fileLock is what one owner holds. But for key, shared and inUse, which never
 // change, and forfeited, it is guarded by fileSystem.mu.
 type fileLock struct {
-	key     lockKey
-	serial  uint64
-	askedAt uint64 // a size of the history from before it was granted
-	shared  *client.Lock
+	key    lockKey
+	serial uint64
+	shared *client.Lock
 	// inUse is held in part by each update that the lock fences, and in whole to unlock.
 	inUse *semaphore.Weighted
 
@@ -63,9 +62,11 @@ type fileLock struct {
 	// dropped has the nodes whose writes under it were given up, until an unlock has reported that.
 	dropped []*node
 	// outdated is set once it is lost, and its node is known not to show the newest version.
-	outdated bool
-	openers  []uint32 // the threads that have opened the handles through which it was taken
-	heirs    heirs
+	outdated  bool
+	openers   []uint32 // the threads that have opened the handles through which it was taken
+	heirs     heirs
+	doubted   time.Time // when a write began to wait for its renewal
+	awaitedOn []*node   // once for each call that waits for its release
 	// showsWaitFor is the range that it shows other machines this mount to be waiting for, or nil: see waiters.go.
 	showsWaitFor          *client.Range
 	firstMet, lastRefused time.Time // see lostLockGrace
@@ -406,13 +407,12 @@ func (f *fileSystem) showNewest(ctx context.Context, n *node) error {
 
 // useLock returns the lock that a request is about. The caller must call doneWith.
 func (f *fileSystem) useLock(n *node, in *fuse.LkIn) *fileLock {
-	known := f.client.Status().Head.Size
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	key := keyFor(n, in)
 	l := f.locks[key]
 	if l == nil {
-		l = &fileLock{key: key, serial: f.next(), askedAt: known, inUse: semaphore.NewWeighted(wholeGate), through: map[uint64][]client.Range{}}
+		l = &fileLock{key: key, serial: f.next(), inUse: semaphore.NewWeighted(wholeGate), through: map[uint64][]client.Range{}}
 		l.shared = f.client.NewLock(n.path(), n.info.ID, key.kind)
 		f.locks[key] = l
 	}

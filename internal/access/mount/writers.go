@@ -54,9 +54,8 @@ type authorship struct {
 	owners  []uint64    // their processes, as author has them
 	handles []uint64    // through which they have
 	givenUp []uint64    // the handles whose last close has failed to save it
-	fences  []*fileLock // the locks that they are known to have worked under: see worksUnder
+	fences  []*fileLock // the locks whose loss drops it: see bystander.go
 	holders []*fileLock // those of them whose own processes have changed it
-	lapsed  []*fileLock // the locks that may have been lost when it was begun: see checkLapses
 	// isDated is set if a program has chosen the file's mtime since the last write.
 	isDated bool
 	// hasRewritten is set if the draft was a rewrite with bytes of its own after the last change.
@@ -109,9 +108,6 @@ func deleteItem[T comparable](list []T, item T) []T {
 func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d := n.draft
 	by := authorOf(ctx)
-	if len(d.threads) == 0 {
-		d.lapsed = f.lapsedLocks()
-	}
 	d.threads = appendNew(d.threads, by.thread)
 	d.owners = appendNew(d.owners, by.owner)
 	d.mapped = d.mapped || by.mapped
@@ -132,7 +128,7 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 				d.employers = append(d.employers, l)
 			}
 		}
-		if isKin || l.key.file == n.lockedAs() || by.mapped && f.isMappedByKin(l, n, &d.authorship) {
+		if isKin || l.key.file == n.lockedAs() || by.mapped && (!l.isCertain() || f.isMappedByKin(l, n, &d.authorship)) {
 			d.fences = appendNew(d.fences, l)
 		}
 	}
