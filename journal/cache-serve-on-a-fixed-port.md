@@ -11,4 +11,4 @@ Date: 2027-01-09. Status: open for a port that the user fixes.
 **Why `--listen` cannot be fixed.** The harm is done by two other programs, while no Forkguard runs: the build tool calls a port, and a stranger answers. A `cache serve` that finds its port taken already fails.
 Only the tool could tell them apart, by TLS, which ccache does not speak. Refusing fixed ports would take a documented flag away. A port below 1024 is safe, where the account may bind one.
 
-**Test.** `the-manuals-cache-is-not-at-a-port-that-others-can-take`.
+**Test.** `the-manuals-cache-is-not-at-a-port-that-others-can-take`, and `a-stranger-answers-at-a-caches-fixed-port`, which is expected to fail.

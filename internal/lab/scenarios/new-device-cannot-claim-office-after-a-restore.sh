@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# The cluster and the only administrator's laptop are lost. She had made a snapshot since the backup. As docs/root-keys.md and
-# docs/alarms.md say, she joins with a colleague's invitation and runs "root claim --alone". That takes effect, and dismisses every other
-# administrator, but ends in TAMPERING, since the invitation names a policy that was cut off. So does "resume". CONTROL=1: no snapshot.
+# The cluster and the only administrator's laptop are lost. She had made a snapshot since the backup. She joins with a colleague's
+# invitation, and "root claim --alone" refuses, since that names a policy which was cut off. CONTROL=1: no snapshot.
 # Open bug: expected to fail.
 . "$(dirname "$0")/runbook.bash"
 found 0; start 0; ready 0; enrol bob; save before
