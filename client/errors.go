@@ -91,8 +91,8 @@ var (
 	ErrPassphrase = home.ErrPassphrase
 )
 
-// An Alarm is proof that the servers lied. It is kept in the home, and fails
-// every call until a person resolves it.
+// An Alarm says that the servers lied or were restored from a backup; docs/alarms.md says what
+// each kind proves. It is kept in the home, and fails every call until a person resolves it.
 type Alarm = device.Alarm
 
 // An Error says what failed, where and why.

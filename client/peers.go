@@ -55,7 +55,7 @@ type Peering struct {
 }
 
 // Gossip swaps notes with other devices until ctx ends, and then closes the
-// listener. A fork raises the alarm on both devices.
+// listener. A fork raises the alarm on both devices, within the limits in docs/notes.md.
 //
 // A device that [Client.AddListener] has named must run this, with a Listener. It then takes datagrams on the same
 // port too. All others call those unasked, and need this only to swap notes among themselves as well. That is worth it where no

@@ -45,7 +45,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} runs but cannot answer"
+          summary: "{{ $labels.instance }} runs but is not ready"
       - alert: ForkguardDiskFilling
         expr: forkguard_node_disk_free_bytes / forkguard_node_disk_bytes < 0.15
         for: 15m
