@@ -1,6 +1,6 @@
 # Checking the promises after the fixes
 
-There were eight checks. [The last](#the-last-check-at-e1a6f26) found a comparison that gave up too soon, and [the seventh](#the-seventh-check-at-9962793) a torn append and a panic. [The fifth](#the-fifth-check-at-cec7ac7) **found a wrong answer** on a mount. [The fourth](#the-fourth-check-from-6c8c8ef-on) gave [each promise its result](../internal/lab/promises/RESULTS.md). [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
+There were eight checks. [The last](#the-last-check-at-e1a6f26) found a comparison that gave up too soon, and [the seventh](#the-seventh-check-at-9962793) a torn append and a panic. [The fifth](#the-fifth-check-at-cec7ac7) **found a wrong answer** on a mount. [The fourth](#the-fourth-check-from-6c8c8ef-on) gave [each promise its result](../internal/lab/promises/LIST.md). [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
 
 The [two recorders](../internal/lab/promises/README.md) were run in every profile, on new random seeds, while the last fixes were
 landing. So the runs are of several commits, and none is of the final one. **No run found lost data, a wrong answer, a false alarm

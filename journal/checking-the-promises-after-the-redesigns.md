@@ -116,7 +116,7 @@ The profiles for power, damage, full disks, crowds, floods, commands and recover
 ## The list
 
 [The list](../internal/lab/promises/LIST.md) has 31 new promises. Two old ones are replaced by root keys. Several bugs of ee36c88 are now documented as limits, which does not make their promises true:
-[the results](../internal/lab/promises/RESULTS.md) call those "limited", and not "held".
+the results of that time called those "limited", and not "held".
 The tests in the rows that are new or have changed were run once, at 42b3166 or later, and passed. Each test that was expected to fail showed its bug.
 
 ## What the redesigns cost at the peak

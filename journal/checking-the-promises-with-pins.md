@@ -1,6 +1,6 @@
 # Checking the promises with pins
 
-Pins, placement groups, declined requests and the mount's new rules were checked apart from the work that made them. At commit a763ddef, [RESULTS.md](../internal/lab/promises/RESULTS.md) has every run of the recorders.
+Pins, placement groups, declined requests and the mount's new rules were checked apart from the work that made them. At commit a763ddef, `internal/lab/promises/RESULTS.md` has every run of the recorders.
 
 ## What was found
 

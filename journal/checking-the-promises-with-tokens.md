@@ -1,7 +1,7 @@
 # Checking the promises with tokens, cold history and pages
 
 These, with quotas, purging, sync and listeners, were checked apart from the work that made them. They are promises 215 to 240 of [the list](../internal/lab/promises/LIST.md).
-[RESULTS.md](../internal/lab/promises/RESULTS.md#the-last-runs) has every run of the recorders.
+[A later entry](one-list-of-promises.md#the-last-runs) has every run of the recorders.
 
 ## An audit had become costly to serve
 
