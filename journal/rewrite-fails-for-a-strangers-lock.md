@@ -25,7 +25,7 @@ Winning would let a worker of the old holder replace the next one's work, and lo
 | Mark a holder's save in `forkguard.saves`, and ignore fences | `flock LOCK forkguard put` and programs with no mount keep no counts. |
 | Take the history's size after the unlock, for nothing | A late answer can already include the next holder's save. |
 
-**Cost.** One bit in an update, set from apply 7 on. One read at an unlock, only while a bystander's rewrite is unsaved. The bytes of a rewrite that loses are not in the history.
+**Cost.** One bit in an update, set from apply 7 on. One read at an unlock, only while a bystander's rewrite is unsaved. The bytes of a rewrite that loses are not in the history, so they are copied to `unsaved/`.
 A rewrite under no lock now replaces that of a holder's unrelated worker, as it does any other. So does a first write with `RWF_APPEND` through a descriptor that has emptied its file.
 
 **Tests.** `rewrite-fails-for-a-strangers-lock`, `bystanders-rewrites-win-or-lose-whole` and `TestOfTwoShellsThatRewriteAFileTheLastToCloseWins`.

@@ -55,14 +55,13 @@ const (
 
 type contentsModel struct {
 	*testing.T
-	random        *rand.Rand
-	observer      *client.Client
-	setWriters    func(...string)
-	roots         [2]string
-	dir           string
-	hasRefusals   bool
-	isRefusing    bool
-	hasConflicted bool // an edit of the table has failed for the other machine's, and later calls may hear of that
+	random      *rand.Rand
+	observer    *client.Client
+	setWriters  func(...string)
+	roots       [2]string
+	dir         string
+	hasRefusals bool
+	isRefusing  bool
 
 	steps       []string
 	tokens      int
@@ -86,6 +85,7 @@ type modelDescriptor struct {
 	// hasEdits is set if it has written under no lock since it was last synced, and
 	// hasRival if the other machine has had such a write unsaved while this one was open.
 	hasEdits, hasRival bool
+	sawConflict        bool // it was open on a machine whose edit failed for that, and may have shared its draft
 }
 
 func (m *contentsModel) run(steps int) {
@@ -119,6 +119,22 @@ func (m *contentsModel) noteRivals() {
 	}
 }
 
+// noteConflict reports whether the last step's machine has a descriptor whose writes may have been dropped for the other's edit.
+func (m *contentsModel) noteConflict() bool {
+	step := m.steps[len(m.steps)-1]
+	there := slices.DeleteFunc(slices.Clone(m.descriptors), func(d *modelDescriptor) bool {
+		return d.file != &m.table || !strings.Contains(step, path.Dir(d.Name()))
+	})
+	mayHaveLost := func(d *modelDescriptor) bool { return d.hasEdits && d.hasRival || d.sawConflict }
+	if strings.HasPrefix(step, "read") || !slices.ContainsFunc(there, mayHaveLost) {
+		return false
+	}
+	for _, d := range there {
+		d.sawConflict = true
+	}
+	return true
+}
+
 func (m *contentsModel) token() string {
 	m.tokens++
 	return fmt.Sprintf("<%06d>", m.tokens)
@@ -141,9 +157,7 @@ func (m *contentsModel) did(file *modelFile, err error, what ...any) bool {
 	m.steps = append(m.steps, strings.TrimSpace(fmt.Sprintln(append(what, err)...)))
 	isRefusal := m.hasRefusals && errors.Is(err, unix.EACCES)
 	isLoss := (m.hasRefusals || file == &m.log) && (errors.Is(err, unix.EIO) || errors.Is(err, unix.ESTALE))
-	mayConflict := m.hasConflicted || slices.ContainsFunc(m.descriptors, func(d *modelDescriptor) bool { return d.hasEdits && d.hasRival })
-	isConflict := file == &m.table && mayConflict && errors.Is(err, unix.EIO)
-	m.hasConflicted = m.hasConflicted || isConflict
+	isConflict := file == &m.table && errors.Is(err, unix.EIO) && m.noteConflict()
 	if err != nil && !isRefusal && !isLoss && !isConflict {
 		m.failf("a call has failed for no reason")
 	}

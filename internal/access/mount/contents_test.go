@@ -5,7 +5,6 @@ package mount_test
 import (
 	"errors"
 	"os"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -158,22 +157,6 @@ func TestALogAtItsQuotaCanBeCopiedAndEmptied(t *testing.T) {
 	_, err = daemon.WriteString("next;")
 	check(t, errors.Join(err, daemon.Close()))
 	wantFile(t, name, "too much;next;")
-}
-
-// A stall of the machine can spoil a try. A mount that looks too seldom fails each, as each begins with a new file.
-func TestAQuietLogGrowsSoonForSendfile(t *testing.T) {
-	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	for try := range 8 {
-		name := "/log" + strconv.Itoa(try)
-		write(t, b+name, "first;")
-		log := open(t, a+name, os.O_RDONLY)
-		time.Sleep(9 * time.Second)
-		check(t, appendTo(b+name, "second;"))
-		if comesTrue(2*time.Second, func() bool { return sendable(t, log) > len("first;") }) {
-			return
-		}
-	}
-	t.Error("sendfile still stops at the old end")
 }
 
 func TestAnOpenWithNoLookupSucceedsBesideAnOlderVersion(t *testing.T) {

@@ -153,6 +153,7 @@ func (f *fileSystem) wasUnlockedBefore(n *node, epoch uint64) bool {
 // supersede is rebase for a rewrite that has lost as a whole. Only its attributes are left to save,
 // and any further write fails, as it would land in the other version. The caller holds n's lock.
 func (f *fileSystem) supersede(n *node, newer *client.File) (*draft, error) {
+	f.keepCopy(n, errOvertakenDraft)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	d := n.draft

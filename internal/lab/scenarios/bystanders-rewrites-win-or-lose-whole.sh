@@ -6,7 +6,7 @@
 mount_as alice; mount_as bob
 py <<'PY'
 from concurrent.futures import ProcessPoolExecutor
-import multiprocessing
+import glob, multiprocessing
 def take(root):
     global held
     held = open(root + "/lock"); fcntl.flock(held, fcntl.LOCK_EX)
@@ -50,4 +50,5 @@ for offset in 0, 5:
     except OSError: pass
 end(fd, "/rest", b"Bob's text")
 if os.stat(B + "/rest").st_mode & 0o777 != 0o600: bug("the mode was lost")
+if [read(copy) for copy in glob.glob(T + "/c/users/alice/unsaved/*/*-rest")] != [b"Alice"]: bug("the rewrite that lost was not kept")
 PY
