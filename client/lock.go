@@ -44,13 +44,12 @@ type Lock struct {
 	kind   format.HoldKind
 	lost   chan struct{}
 
-	mu       sync.Mutex
-	path     string
-	hold     *device.Hold // nil while it holds nothing
-	ranges   []format.Range
-	isLost   bool
-	lastHold *device.Hold  // the last that was not nil
-	last     chan struct{} // closed when the last change to be asked for has ended
+	mu     sync.Mutex
+	path   string
+	hold   *device.Hold // nil while it holds nothing
+	ranges []format.Range
+	isLost bool
+	last   chan struct{} // closed when the last change to be asked for has ended
 }
 
 // A LockHolder describes a lock that is in the way.
@@ -189,7 +188,7 @@ func (l *Lock) Unlock(ctx context.Context, r Range) error {
 // Test returns a lock that keeps l from having a range, or nil.
 func (l *Lock) Test(ctx context.Context, r Range) (*LockHolder, error) {
 	d := l.client.device
-	reading, err := l.readHolders(ctx, 0)
+	reading, err := l.readHolders(ctx)
 	if err != nil {
 		return nil, l.fail(err)
 	}
@@ -203,25 +202,8 @@ func (l *Lock) Test(ctx context.Context, r Range) (*LockHolder, error) {
 	return nil, nil
 }
 
-// WasHeldAt reports whether the state at a size of the history had what l holds, or last held.
-func (l *Lock) WasHeldAt(ctx context.Context, epoch uint64) (bool, error) {
-	reading, err := l.readHolders(ctx, epoch)
-	if err != nil {
-		return false, l.fail(err)
-	}
-	l.mu.Lock()
-	own := l.lastHold
-	l.mu.Unlock()
-	for _, held := range reading.Found[0].Locks {
-		if own.HasID(held.HoldID) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// readHolders reads all locks of l's kind on its entry, at a size of the history, or now if that is 0.
-func (l *Lock) readHolders(ctx context.Context, epoch uint64) (*device.ReadResult, error) {
+// readHolders reads all locks of l's kind on its entry.
+func (l *Lock) readHolders(ctx context.Context) (*device.ReadResult, error) {
 	query := format.Query{Kind: format.Locks, Lock: l.kind, Stamp: l.id}
 	if l.client.keys.token != nil { // a job may ask only about its own directories
 		at, err := l.client.locate(ctx, l.where())
@@ -230,7 +212,7 @@ func (l *Lock) readHolders(ctx context.Context, epoch uint64) (*device.ReadResul
 		}
 		query.Path = at.tags
 	}
-	return l.client.device.Read(ctx, device.ReadRequest{At: epoch, Queries: []format.Query{query}})
+	return l.client.device.Read(ctx, device.ReadRequest{Queries: []format.Query{query}})
 }
 
 // serially runs a change after all earlier ones, and to its end even if ctx ends first,
@@ -277,7 +259,6 @@ func (l *Lock) record(h *device.Hold, ranges []format.Range) bool {
 	defer l.mu.Unlock()
 	if !l.isLost {
 		l.hold = h
-		l.lastHold = cmp.Or(h, l.lastHold)
 		l.ranges = ranges
 	}
 	return !l.isLost

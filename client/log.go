@@ -55,8 +55,6 @@ type Version struct {
 	Fenced bool `json:"-"`
 	// Locked says that one of those was a lock, or may have been: updates from before apply 7 do not say.
 	Locked bool `json:"-"`
-	// Incidental says that each of those was [Incidental].
-	Incidental bool `json:"-"`
 
 	tags  format.Path
 	cause *format.Change // nil at the horizon
@@ -226,7 +224,6 @@ func versionsOf(now *answer, step *device.TraceStep) (versions []Version) {
 		u := &r.By.Update
 		add(eventBy(now.policy, u.Changes[r.Change].Action, r.By, step.UnchangedSince), r.Child)
 		versions[len(versions)-1].Fenced = len(u.Fences) > 0
-		versions[len(versions)-1].Incidental = u.Incidental
 		versions[len(versions)-1].Locked = len(u.Fences) > 0 && !u.OnlyLeases
 		versions[len(versions)-1].cause = new(u.Changes[r.Change])
 	}

@@ -42,7 +42,7 @@ Nothing in the history says when he wrote, or whether the lock on his mount was 
 
 ## What it costs
 
-Two plain rewrites that overlap can fail again, if the first to close came from a mount with any lock or with `--writeback`'s lease. That [has been fixed since](rewrite-fails-for-a-strangers-lock.md).
+Two plain rewrites that overlap can fail again, if the first to close came from a mount with any lock or with `--writeback`'s lease. `rewrite-fails-for-a-strangers-lock` is expected to fail.
 The loser is told, and the file holds the winner's whole version. A shell's `echo >file` ignores that error, and its text is then not in the log either.
 
 The update with two changes, the record of acquisitions and the third count in `forkguard.saves` are gone. Values with that count still decode.

@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** The history did not tell a lease from a lock, so that save might have been a next holder's.
 
-**Fix.** A second flag in the update says that its fences are only leases. Such a save counts as a plain one.
+**Fix.** A flag in the update says that its fences are only leases. Such a save counts as a plain one.
 
 **Test.** `edit-fails-for-a-strangers-unlock`.

@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** Its descriptor could read, so [the look](unsaved-rewrite-hides-anothers-append.md) kept that at its version, and gave a second inode without the draft.
 
-**Fix.** An edit that is a holder's, or later than the other machine's, is laid over that version at the look, as its save would do. Its node's readers move then.
+**Fix.** It was patched, and then the second inode was undone.
 
 **Test.** `holder-does-not-see-its-own-write`.

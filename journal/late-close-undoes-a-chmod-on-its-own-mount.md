@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** The `chmod` had gone to [the second inode](unsaved-rewrite-hides-anothers-append.md), and the draft kept its own attributes.
 
-**Fix.** Attributes, extended ones too, also go to the drafts that an inode has eclipsed. Saving those first would publish half a rewrite.
+**Fix.** It was patched, and then the second inode was undone.
 
 **Test.** `late-close-undoes-a-chmod-on-its-own-mount`.

@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** [The second inode](unsaved-rewrite-hides-anothers-append.md) showed his version, and its first write saved her draft over that.
 
-**Fix.** An open for writing first saves such a draft, as its `close` did when they shared an inode.
+**Fix.** It was patched, and then the second inode was undone.
 
 **Test.** `locked-edit-lands-in-another-version-than-it-read`.

@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** It had opened [the second inode](unsaved-rewrite-hides-anothers-append.md), and `fsync` saved only its own.
 
-**Fix.** It also saves the drafts in whose place that inode was given.
+**Fix.** It was patched, and then the second inode was undone.
 
 **Test.** `sync-of-a-file-skips-its-eclipsed-writes`.

@@ -67,7 +67,6 @@ func (a *app) usualHome() (string, error) {
 type guest struct {
 	home    string // as the host names it
 	foreign bool   // local paths mean other files there
-	process uint32 // or 0 if the host cannot see it
 }
 
 var localZone = sync.OnceValue(func() cmdproxy.TimeZone { return cmdproxy.ZoneOf(time.Local) })
@@ -128,7 +127,7 @@ type hostMount interface {
 	// ExpectOwnCalls comes before this process opens a path that may lead into the mount.
 	ExpectOwnCalls()
 	// Fenced returns a context whose updates are fenced by the mount's locks.
-	Fenced(ctx context.Context, process uint32) context.Context
+	Fenced(context.Context) context.Context
 	// LostLocks describes those that are known to be lost.
 	LostLocks() []string
 }
@@ -153,11 +152,7 @@ func (a *app) afterDeferred(do job) job {
 		if err != nil {
 			return fmt.Errorf("%w: the mount has changes to save first", err)
 		}
-		var process uint32
-		if a.guest != nil {
-			process = a.guest.process
-		}
-		return do((*host).Fenced(ctx, process), c)
+		return do((*host).Fenced(ctx), c)
 	}
 }
 
@@ -227,7 +222,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 			return nil
 		}
 		return cmdproxy.Ask(ctx, a.home, cmdproxy.Request{
-			Args: a.args, Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns, Process: cmdproxy.ThisProcess(),
+			Args: a.args, Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
 			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), Resumes: a.brief, SwapsNotes: a.swapsNotes,
 			Movable: a.move.isPossible, Moved: a.move.hasHappened, Bookmark: a.move.bookmark,
 		}.WithPort(a.move.port))
@@ -326,7 +321,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		run := &app{
 			move: move{bookmark: r.Bookmark, port: r.Port(), hasHappened: r.Moved, tellGuest: s.Mark, host: &a.move},
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
-			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID(), process: r.Process.LocalID()},
+			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID()},
 		}
 		run.mounted.Store(a.mounted.Load())
 		code := run.run(ctx)

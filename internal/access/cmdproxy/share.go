@@ -43,27 +43,6 @@ type Request struct {
 	port           *os.File // see port.go
 	// SwapsNotes is set for note and compare, which wait for no server and for no reader.
 	SwapsNotes bool
-	Process    Process // the guest's
-}
-
-// A Process is a number, and the PID namespace in which it counts.
-type Process struct {
-	ID        uint32
-	Namespace string
-}
-
-// ThisProcess returns the caller's.
-func ThisProcess() Process {
-	namespace, _ := os.Readlink("/proc/self/ns/pid") // Without /proc, LocalID knows no process.
-	return Process{ID: uint32(os.Getpid()), Namespace: namespace}
-}
-
-// LocalID returns the number by which the caller knows p, or 0.
-func (p Process) LocalID() uint32 {
-	if p.Namespace == "" || p.Namespace != ThisProcess().Namespace {
-		return 0
-	}
-	return p.ID
 }
 
 // FilesID is the same for two processes only if a local path means the same to both:

@@ -223,17 +223,16 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		if in.Valid&fuse.FATTR_MTIME != 0 && !resize {
 			f.collectPages(ctx, n) // Were a mapping's earlier writes handed over later, they would move the time.
 		}
-		var cut bool
-		var err error
+		kind := ofAttributes
 		if resize {
-			err = f.admitted(ctx, n, toSize(in.Size), func() error {
-				err := f.setRequested(ctx, n, in)
-				cut = err == nil && n.draft.truncated
-				return err
-			})
-		} else {
-			err = f.setAttributes(ctx, n, func(n *node) error { return f.setRequested(ctx, n, in) })
+			kind = toSize(in.Size)
 		}
+		var cut bool
+		err := f.admitted(ctx, n, kind, func() error {
+			err := f.setRequested(ctx, n, in)
+			cut = err == nil && resize && n.draft.truncated
+			return err
+		})
 		if cut {
 			f.saveCutNow(ctx, n)
 		}

@@ -62,10 +62,6 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 	}
 	// A draft may have kept n at its old version.
 	err = f.settleName(ctx, dir, name)
-	if err == nil && f.isEclipsed(n) {
-		f.Forget(n.id, 1)
-		return f.answerLookup(ctx, who, asked, out)
-	}
 	if err == nil {
 		err = f.withFreshPages(ctx, n, func() {
 			n.fillEntry(out)
@@ -170,7 +166,7 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 	}
 	var n *node
 	switch {
-	case same && (found.info.IsDir() || named.draft != nil && !named.eclipse.lasts):
+	case same && (found.info.IsDir() || named.draft != nil):
 		n = named
 	case !found.info.IsDir():
 		n, err = f.nodeForFile(&found, named)
@@ -263,7 +259,7 @@ func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err e
 func (f *fileSystem) rank(n *node, found *finding) int {
 	info := found.info
 	switch {
-	case n.refused, n.appendsStuck, n.eclipse.lasts, n.stranded, f.isFollowedLog(n), fileType(&n.info) != fileType(info):
+	case n.refused, n.appendsStuck, n.stranded, f.isFollowedLog(n), fileType(&n.info) != fileType(info):
 		return 0
 	case n.draft != nil:
 		return 3

@@ -69,8 +69,6 @@ type cut struct {
 	stands bool
 	// fencedSince is set once the history has shown a later write that is, or may be, under a fence.
 	fencedSince bool
-	// superseded is set if that is only a bystander's, which came after all of the draft's writes.
-	superseded bool
 	// writesFollow is a size of the history that is known to be older than all writes after it.
 	writesFollow uint64
 }
@@ -214,8 +212,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 	if !d.truncated || d.cut.stands || d.isCutOvertaken(newest) || newest.Tree == d.cut.of.Tree {
 		return nil
 	}
-	var reachedCut, isFenced, isJudged bool
-	var lastResult raceResult
+	var reachedCut, isFenced bool
 	var laterEpoch uint64
 	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
 		if v.Info == nil || v.Info.ID != newest.ID {
@@ -226,15 +223,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 		reachedCut = v.Epoch <= d.cut.of.Epoch || wasShown && v.Info.Tree == d.cut.of.Tree
 		tookItsName := d.cut.of.ID != newest.ID && (v.Action == "rename" || v.Action == "link")
 		isKnownToHolder := d.locked && v.Epoch <= d.cut.writesFollow // The lock has shown it before any write.
-		isFencedWrite := !reachedCut && v.Locked && v.Action == "write"
-		result := rewriteFails
-		if isFencedWrite && v.Incidental && d.isWholeRewrite() {
-			if !isJudged { // If the rewrite wins against the last such save, it does against all.
-				lastResult, isJudged = f.judgeRace(ctx, n, v.Epoch), true
-			}
-			result = lastResult
-		}
-		isFenced = isFencedWrite && result == rewriteFails || !reachedCut && tookItsName && !isKnownToHolder
+		isFenced = !reachedCut && (v.Locked && v.Action == "write" || tookItsName && !isKnownToHolder)
 		return !reachedCut && !isFenced
 	})
 	if err != nil {
@@ -242,9 +231,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 	}
 	// A path's history ends at a rename. What was written before that may have been under a lock.
 	wasRenamed := !reachedCut && d.cut.of.ID == newest.ID
-	isSuperseded := lastResult == rewriteLoses
-	d.cut.fencedSince = isFenced || wasRenamed || isSuperseded
-	d.cut.superseded = isSuperseded && !isFenced
+	d.cut.fencedSince = isFenced || wasRenamed
 	return nil
 }
 

@@ -34,7 +34,6 @@ type node struct {
 	inDoubt     error        // why nobody can tell whether the draft was saved, so that it must not be again
 	splitsCall  bool         // the save under way may fall between two parts of an append
 	endLock     *client.Lock // is held until that append is saved whole: see parts.go
-	lastWrite   lastWrite    // of a rewrite
 
 	// The rest is guarded by fileSystem.mu.
 	place
@@ -66,7 +65,6 @@ type node struct {
 	appended         bool         // the draft holds appended bytes, and nothing else
 	appendsStuck     bool         // their save has failed, so lookups get a node without them
 	passedBy         *client.Info // a version other than the draft's base, which a read has found since
-	eclipse          eclipse      // see look.go
 	ticket           *ticket      // its last deferred change
 	lastSave         *ticket      // and the last that had its contents
 	timer            *time.Timer  // will save them
@@ -76,8 +74,6 @@ type node struct {
 	dropped map[uint64]bool
 	// yielded is the last truncation, if another machine has made it void.
 	yielded *yieldedCut
-	// writesPrecede is set once a lock is released after the last write: see dateRewrites.
-	writesPrecede *historyMark
 
 	// Of a file that is open while other machines append to it.
 	grew       bool // it has followed them

@@ -3,7 +3,6 @@
 package mount_test
 
 import (
-	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -135,15 +134,9 @@ func TestAnOvertakenRewriteReplacesAllOrNothing(t *testing.T) {
 		wantFile(t, b+"/shorter", his)
 	})
 	t.Run("an append has joined it", func(t *testing.T) {
-		alice := overtaken(t, "/appended", "A")
-		wantErr(t, appendTo(fmt.Sprint("/proc/self/fd/", alice.Fd()), "line"), unix.EIO)
+		overtaken(t, "/appended", "A")
+		wantErr(t, appendTo(a+"/appended", "line"), unix.EIO)
 		wantFile(t, b+"/appended", his)
-	})
-	t.Run("an append by name goes to his version", func(t *testing.T) {
-		alice := overtaken(t, "/named", "A")
-		check(t, appendTo(a+"/named", "line"))
-		wantErr(t, alice.Close(), unix.EIO)
-		wantFile(t, b+"/named", his+"line")
 	})
 	t.Run("its rest fails, and a new one is saved", func(t *testing.T) {
 		alice := overtaken(t, "/rest", "A")

@@ -24,16 +24,6 @@ type author struct {
 	owner  uint64      // the kernel's number for the process, or 0 if it gave none
 	mapped bool        // the kernel is writing out pages of a mapping, and knows none of those
 	locks  []*fileLock // that the mount held when the request came
-	// isBystander says that it neither holds one of the mount's locks, nor is known to work for a holder.
-	isBystander bool
-}
-
-// fenceFor returns l as the fence of this author's update.
-func (a author) fenceFor(l *fileLock) client.Fence {
-	if a.isBystander {
-		return client.Incidental(l.shared)
-	}
-	return l.shared
 }
 
 type authorKey struct{}
@@ -58,8 +48,6 @@ type authorship struct {
 	holders []*fileLock // those of them whose own processes have changed it
 	// isDated is set if a program has chosen the file's mtime since the last write.
 	isDated bool
-	// hasRewritten is set if the draft was a rewrite with bytes of its own after the last change.
-	hasRewritten bool
 	// employers are the fences whose processes' descendants have changed it.
 	employers []*fileLock
 	lineages  map[uint32][]uint32 // of its threads, where that was needed
@@ -111,7 +99,6 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d.threads = appendNew(d.threads, by.thread)
 	d.owners = appendNew(d.owners, by.owner)
 	d.mapped = d.mapped || by.mapped
-	d.hasRewritten = d.isWholeRewrite() && !d.isBare()
 	released := func(l *fileLock) bool { return len(l.ranges) == 0 && !l.lost() }
 	d.fences = slices.DeleteFunc(d.fences, released)
 	d.holders = slices.DeleteFunc(d.holders, released)
@@ -167,7 +154,6 @@ type changeKind struct {
 	appends    bool
 	positioned bool
 	offset     int64 // at which it writes, or 0
-	end        int64 // of that write, or 0
 	resizes    bool
 	size       int64 // that it sets, if it resizes
 }

@@ -97,12 +97,11 @@ func (f *fileSystem) writeXattr(interrupt <-chan struct{}, h *fuse.InHeader, nam
 			return syscall.EPERM
 		}
 		e := xattrEdit{name, value, flags}
-		return f.setAttributes(ctx, n, func(n *node) error {
+		return f.admitted(ctx, n, ofAttributes, func() error {
 			err := errBehind
 			for err == errBehind {
 				err = f.editXattr(ctx, n, e)
 			}
-			e.flags = 0 // Only the first node decides.
 			return err
 		})
 	})

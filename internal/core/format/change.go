@@ -194,9 +194,7 @@ type Update struct {
 	Unordered bool
 	// Token, if set, is all that the update holds.
 	Token *TokenChange
-	// Incidental says that its author is not known to have worked under any of the Fences. Only readers of the history use that.
-	Incidental bool
-	// OnlyLeases says, to the same readers, that none of the Fences is a lock.
+	// OnlyLeases says that none of the Fences is a lock. Only readers of the history use that.
 	OnlyLeases bool
 }
 
@@ -208,7 +206,7 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Option(c, &u.Reserve)
 	codec.Each(c, &u.Fences, MaxFences, codec.Uint)
 	hasToken := u.Token != nil
-	c.Flags(&u.Unordered, &hasToken, &u.Incidental, &u.OnlyLeases)
+	c.Flags(&u.Unordered, &hasToken, &u.OnlyLeases)
 	if !hasToken {
 		return
 	}

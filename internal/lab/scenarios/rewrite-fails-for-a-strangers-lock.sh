@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Alice and Bob rewrite one file at the same time, and neither takes a lock. Another program of Bob's
 # holds a lock on another file. Both must succeed, and the file must hold one version, whole.
+# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 mount_as alice; mount_as bob; echo old >$T/alice/f && mkfifo $T/locked $T/unlock $T/written $T/go || exit 2
