@@ -7,7 +7,7 @@ Date: 2027-01-09. Status: fixed.
 **Cause.** `node restore` runs on each node alone, and all must come to one id. So the id was a function of the backup and of `membership`, and with that gone both restores have the same inputs.
 
 **Fix.** Half of the id comes from the backup, and each node draws the other half. Nodes whose logs hold only the seed settle on one id when they meet: the voters on the lowest, and the rest on the one that has a leader.
-Nobody joins a cluster that has worked and has no leader, which is how a node looks that missed the restore. Without `membership` nobody can tell that node that it was left behind, so the logs ask for `node rejoin`.
+A cluster that has worked and has no leader is how a node looks that missed the restore, so one such node is not followed. Without `membership` nobody can tell that node that it was left behind, so the logs ask for `node rejoin`.
 
 | not taken | why |
 | --- | --- |
@@ -15,6 +15,10 @@ Nobody joins a cluster that has worked and has no leader, which is how a node lo
 | the id of the first voter | That may be the one that missed the restore. |
 | a mark in the backup | The backup may be read-only, or a copy. |
 
+**Two bugs of this fix**, found by an independent test of it. Four restored voters that restarted waited for the fifth, which waited for their leader. It now joins once enough voters to start are in that cluster.
+And a node that missed a rebuild just after the restore had an id that nobody had replaced. It now takes its sibling's, and is told.
+
 **Cost.** Most nodes restart once by themselves after a restore.
 
-**Tests.** `second-restore-without-membership-reuses-an-id`, `TestTheNodesOfARestoreAreSiblingsAndNoIDIsUsedAgain`.
+**Tests.** `second-restore-without-membership-reuses-an-id`, `TestTheNodesOfARestoreAreSiblingsAndNoIDIsUsedAgain`,
+`restored-cluster-never-starts-again-beside-its-late-voter`, `node-that-misses-the-rebuild-after-a-restore-is-not-left-behind`.

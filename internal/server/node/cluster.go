@@ -154,8 +154,8 @@ func (n *Node) hearAnnouncement(conn *wire.Conn) {
 	if working.ID == n.cluster.ID || last.Replaces(working.ID) {
 		return
 	}
-	if n.cluster.IsSibling(working.ID) && !working.Replaces(n.cluster.ID) {
-		n.hearSibling(conn.Peer, working.ID, kind)
+	if !working.Replaces(n.cluster.ID) {
+		n.hearKin(conn.Peer, working, kind)
 	}
 	if kind != kindHasWorked && kind != kindWorks {
 		return
@@ -227,7 +227,7 @@ func (n *Node) isForeign(conn *wire.Conn) bool {
 		offer(n.strays, members[i].ID)
 	}
 	cluster := clusterOf(conn.Realm)
-	if sameFS && n.cluster.IsSibling(cluster) { // only its announcement tells whether anything is amiss
+	if sameFS && n.cluster.IsKin(cluster) { // only its announcement tells whether anything is amiss
 		return true
 	}
 	isRival := sameFS && !n.cluster.Replaces(cluster)

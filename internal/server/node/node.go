@@ -80,7 +80,7 @@ type Node struct {
 	rivalHeard atomic.Pointer[time.Time]
 	// foreignersLogged has, for each message about one, when it was last true.
 	foreignersLogged sync.Map
-	// proposals has, by key, the rebuild.ID that each member was last heard to start under: see hearSibling.
+	// proposals has, by key, each member's last proposal: see hearKin.
 	proposals sync.Map
 
 	meters    frontend.Meters
@@ -283,7 +283,7 @@ func (n *Node) serve(conn *wire.Conn) {
 	}
 	if isNode && conn.Realm == n.endpoint.Realm {
 		n.membership.noteCall(conn.Peer)
-		n.proposals.Store(conn.Peer, n.cluster.ID)
+		n.proposals.Store(conn.Peer, proposal{id: n.cluster.ID})
 	}
 	switch {
 	case slices.Contains(frontend.Services, conn.Service):

@@ -14,23 +14,34 @@ import (
 
 // Nodes that each restore one backup draw ids of their own, and are siblings. Their seeds are the same, so a node
 // whose log has nothing else may take a sibling's id. The voters settle on the lowest, and the rest join once that has a leader.
-// A sibling that has worked and has no leader may be from an earlier restore, so nobody joins it.
+// A sibling that has worked and has no leader may be from an earlier restore, so it is joined only if nearly all other voters are in it.
 
 func (n *Node) hasOnlyItsSeed() bool {
 	r := n.replica.Load()
 	return r.log.Load().Tail(raftlog.SeedIndex-1, 0).LastIndex == raftlog.SeedIndex && r.Durable() <= raftlog.SeedIndex
 }
 
-// hearSibling is given what a member has announced.
-func (n *Node) hearSibling(from format.PublicKey, id rebuild.ID, kind wire.Kind) {
+// A proposal is the cluster that a member was last heard to be in.
+type proposal struct {
+	id        rebuild.ID
+	hasWorked bool
+}
+
+// hearKin is given what a member has announced.
+func (n *Node) hearKin(from format.PublicKey, other rebuild.Cluster, kind wire.Kind) {
+	hasWorked := kind == kindHasWorked || kind == kindWorks
 	isFree := n.hasOnlyItsSeed() && !n.hasWorked()
+	mayJoin := isFree && n.cluster.IsSibling(other.ID)
+	rebuiltFrom := slices.IndexFunc(other.Former, n.cluster.IsSibling)
 	switch {
-	case isFree && kind == kindSeeded:
-		n.proposals.Store(from, id)
-		n.takeID(n.lowestProposal())
-	case isFree && kind != kindHasWorked:
-		n.takeID(id)
-	case kind == kindHasWorked || kind == kindWorks:
+	case mayJoin && (kind == kindWorks || kind == kindBegun):
+		n.takeID(other.ID)
+	case mayJoin:
+		n.proposals.Store(from, proposal{other.ID, hasWorked})
+		n.takeID(n.agreedID(proposal{other.ID, hasWorked}))
+	case isFree && kind == kindWorks && rebuiltFrom >= 0: // under that id it hears that it was left behind
+		n.takeID(other.Former[rebuiltFrom])
+	case hasWorked && n.cluster.IsKin(other.ID):
 		for _, m := range *n.members.Load() {
 			if m.Key == from {
 				n.noteForeigner(&foreigner{id: m.ID, seen: time.Now(), sameFS: true, isRival: true})
@@ -39,16 +50,22 @@ func (n *Node) hearSibling(from format.PublicKey, id rebuild.ID, kind wire.Kind)
 	}
 }
 
-// lowestProposal returns the node's own id while too few voters are there to start. A restart would only disturb their rebuild.
-func (n *Node) lowestProposal() rebuild.ID {
+// agreedID returns the node's own id while too few voters are there to start. A restart would only disturb their rebuild.
+func (n *Node) agreedID(latest proposal) rebuild.ID {
 	ids, voters := []rebuild.ID{n.cluster.ID}, n.voters()
 	for _, m := range *n.members.Load() {
-		if id, isHeard := n.proposals.Load(m.Key); isHeard && m.ID != n.self && slices.Contains(voters, m.ID) {
-			ids = append(ids, id.(rebuild.ID))
+		heard, _ := n.proposals.Load(m.Key)
+		p, isHeard := heard.(proposal)
+		isAlike := p == latest || !p.hasWorked && !latest.hasWorked
+		if isHeard && isAlike && m.ID != n.self && slices.Contains(voters, m.ID) {
+			ids = append(ids, p.id)
 		}
 	}
-	if !slices.Contains(voters, n.self) || len(ids) < raftlog.VotersToStart(len(voters)) {
+	switch {
+	case !slices.Contains(voters, n.self) || len(ids) < raftlog.VotersToStart(len(voters)):
 		return n.cluster.ID
+	case latest.hasWorked:
+		return latest.id
 	}
 	return slices.Min(ids)
 }

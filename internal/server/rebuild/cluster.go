@@ -64,6 +64,12 @@ func (c Cluster) IsSibling(other ID) bool {
 	return other != c.ID && other&backupBits == c.ID&backupBits && !c.Replaces(other)
 }
 
+// IsKin reports whether other is a sibling of c, or was restored from the same backup as a cluster that c has replaced.
+func (c Cluster) IsKin(other ID) bool {
+	hasItsBackup := func(id ID) bool { return id&backupBits == other&backupBits }
+	return c.IsSibling(other) || !c.Replaces(other) && slices.ContainsFunc(c.Former, hasItsBackup)
+}
+
 func lineage(clusters []Cluster) (ids []ID) {
 	for _, c := range clusters {
 		for _, id := range append(slices.Clone(c.Former), c.ID) {
