@@ -7,6 +7,8 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
 
 func TestANodeWithAnotherEndpointUploadsNothingThere(t *testing.T) {
@@ -69,4 +71,47 @@ func TestABlockThatOnlyOneZoneCanReadFromS3IsInOneZone(t *testing.T) {
 		c.must(c.nodes[0].remote.Put(c.ctx, names[i], block, 0))
 	}
 	c.wantHealth(c.nodes[0], names, InOneZone)
+}
+
+// See journal/correcting-a-prefix-lost-its-blocks.md.
+func TestCorrectingTheOnlyEndpointLosesNoBlock(t *testing.T) {
+	openbug.Expect(t)
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	blocks, names := someBlocks(1, 100)
+	c.must(c.nodes[0].remote.Put(c.ctx, names[0], blocks[0], 0)) // so that no cache has it
+	c.stop(c.nodes[0])
+	_, intended := memorys3.Start(t)
+	c.s3 = &S3Config{Config: intended}
+	c.start(c.nodes[0])
+	if _, err := c.nodes[0].fetch(c.ctx, names[0], nil); err != nil {
+		openbug.Shown(t, "the block has stayed in the other store: %v", err)
+	}
+}
+
+// A longerHistory holds every head.
+type longerHistory struct{}
+
+func (longerHistory) CatchUp() error                  { return nil }
+func (longerHistory) Holds(format.Head) (bool, error) { return true, nil }
+func (longerHistory) Latest() (format.Hash, format.Head, error) {
+	return format.Hash{}, format.Head{Size: 2}, nil
+}
+
+// See journal/a-restored-copy-swept-an-idle-clusters-bucket.md.
+func TestARestoredCopySparesTheBucketOfAStoppedOriginal(t *testing.T) {
+	openbug.Expect(t)
+	_, config := memorys3.Start(t)
+	b, err := bucket.New(config)
+	if err == nil {
+		err = b.AddRecord(t.Context(), bucket.Record{Head: format.Head{Size: 1}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	restored := &Store{Config: Config{History: longerHistory{}, Cluster: 1}, remote: &remote{Bucket: b}}
+	restored.timing.repairGap = -time.Second // as if the record were over a minute old
+	if restored.checkOwner(t.Context()) == nil {
+		openbug.Shown(t, "the copy takes the bucket for its own")
+	}
 }
