@@ -1,6 +1,6 @@
 # Two old disks outvoted a silent voter
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed, but open for the exception below.
 
 Found by an independent test of disk faults. Of a save's three holders, two came back on old disks and one came late. The cluster went on without the save.
 
@@ -15,7 +15,9 @@ We called the rest unfixable, and a review showed that it only costs availabilit
 The survivors' disks are the same, byte for byte, whether the silent one has a later save or not, so no rule can spare that. One down and one restart at a time go on as before, and so does an orderly restart among three.
 
 **One exception.** While all logs that answer hold only the seed of a restore or rebuild, one old disk is allowed for, so that a restore can leave a voter behind as the manual says.
-To lose a save there, two folders must go back to before the new cluster's first start, and two more voters must never have had an entry of it.
+It ends once any node that answers remembers, beside its key, that the log has worked. Having the operator name the missing voter would close it, but `two-restores-of-one-backup-do-not-mix` demands a start without that.
+To lose a save there, two whole folders must go back to before the new cluster's first start, and two more voters must never have had an entry of it.
 
 **Tests.** `two-old-disks-lose-a-save-whose-third-holder-is-down`, `two-old-folders-lose-a-save-whose-third-holder-is-down`, `TestFourOfFiveWaitForTheFifthAfterARestart`.
 The ways on: `TestFourOfFiveGoOnOnceTheFifthAnswersFromAnEmptyDisk`, `four-of-five-voters-go-on-after-a-power-cut`.
+The exception: `TestSeededVotersWaitForAllIfOneRemembersThatTheLogHasWorked`. `TestFoldersThatGoBackToTheirSeedsOutvoteNoSilentVoter` is expected to fail.

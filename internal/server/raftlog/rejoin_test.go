@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // spoil applies change to the newest or the oldest segment of a node's log.
@@ -213,6 +214,40 @@ func TestSeededNodesGoOnWithoutTheRest(t *testing.T) {
 	c.reseed(c.nodes[:2]...)
 	c.start(c.nodes[:2]...)
 	c.nodes[0].save(5, 100)
+}
+
+// seededFive returns a stopped cluster. If nodes 0, 3 and 4 had made a save, and the first two gone back, four of its disks would be just so.
+func seededFive(t *testing.T) *cluster {
+	c := newCluster(t, 5, Config{})
+	c.nodes[0].save(5, 100)
+	c.kill(c.nodes...)
+	c.reseed(c.nodes...)
+	return c
+}
+
+func TestSeededVotersWaitForAllIfOneRemembersThatTheLogHasWorked(t *testing.T) {
+	t.Parallel()
+	c := seededFive(t)
+	config := c.config
+	config.CommittedVoters = CommittedVoters{[]format.NodeID{0, 1, 2, 3, 4}, SeedIndex}
+	c.nodes[0].open(config).SetMembers(c.members(), 0)
+	c.start(c.nodes[1:4]...)
+	c.stuck(c.nodes[:4]...)
+	c.start(c.nodes[4])
+	c.nodes[0].save(5, 100)
+}
+
+// See journal/two-old-disks-outvoted-a-silent-voter.md.
+func TestFoldersThatGoBackToTheirSeedsOutvoteNoSilentVoter(t *testing.T) {
+	openbug.Expect(t)
+	c := seededFive(t)
+	c.start(c.nodes[:4]...)
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(tickInterval) {
+		if c.nodes[0].status().HasLeader {
+			openbug.Shown(t, "four voters go on without the fifth")
+			return
+		}
+	}
 }
 
 func TestAllDisksGoBack(t *testing.T) {
