@@ -12,3 +12,6 @@ Date: 2027-01-09. Status: fixed.
 4. The second try of an open whose file had been replaced got a node of its own, and two nodes' rewrites then overtook each other.
 
 **Test.** `writeback-rename-race-fails-calls-with-eio`.
+
+It failed once more, at 64c7125, after 117 s, with "another machine has saved the file first". That commit could give a file a second inode, which is cause 4 again and has been undone.
+But that is a guess: 75 minutes of runs with the second inode did not repeat it, nor did 20 at 764f3a3.
