@@ -18,3 +18,5 @@ descriptor's access, and its process opened that or is young enough to have inhe
 Where that call is missing or forbidden, as on arm64, it counts until the machine restarts or a person removes its file.
 
 **Tests.** `holder-writes-on-after-its-mount-restarts`, `holder-is-fenced-until-it-closes-after-its-mount-ends`, `hidden-holder-writes-on-after-its-mount-restarts`.
+
+`status` could name a child of the holder whose number sorted first, which once failed `holder-is-fenced-until-it-closes-after-its-mount-ends`. The process that opened the file is now tried first.

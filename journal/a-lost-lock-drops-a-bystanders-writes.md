@@ -25,6 +25,7 @@ So a draft that outlasts a lost lock has only writes from while that was certain
 **What failed.** At first a `write` returned at once, and only its save waited. The holder could then rely on it and let go, and a worker's append followed the next holder's. Strangers' mapped pages had the same fault.
 With seed 5311, 16 calls failed together: SQLite takes `EIO` on its WAL index for "busy",
 and asked again for 10.2 s before it let go. A holder that asks is not waiting for a worker, so the ten seconds now count from its last refusal, up to a minute in all.
+With seed 5321, 12 calls failed as a pause of the mount and faults of its nodes used up those seconds. A stall of either now starts them anew too. That has no test of its own.
 With seed 52012, 65 calls failed for the lock of a mount that had been killed. Strangers now wait 15 s for those too (`bystander-outwaits-an-earlier-mounts-lock`).
 
 An independent test of this fix found that a holder which had forked into the background passed for a stranger: its append under a lost lock was saved, and its save under a good one was replaced.
@@ -33,7 +34,7 @@ A process that has the lock's descriptor now counts as its holder (`daemons-appe
 **Cost.** An unrelated worker hears of the loss ten seconds later. So does a stranger, if its waiting call holds something that the holder needs, such as the kernel's lock on a directory or a log.
 A stranger's `msync` can still fail. While a lock is held, an outage holds up strangers' writes for ten seconds in each minute.
 
-**Why the rest stays.** Waiting for ever would hang every holder that has a worker, with no error to anybody. Commands such as `put` do not wait.
+**Why the rest stays.** Waiting for ever would hang every holder that has a worker, with no error to anybody (`lost-lock-that-is-kept-fails-a-bystander` is expected to fail). Commands such as `put` do not wait.
 
 **Tests.** `lost-lock-fails-a-bystanders-close`, `TestAStrangersCallsWaitForALostLockToBeReleased` and `TestAnUnrelatedWorkersWritesUnderALostLockAreNotSaved`, `waiting-bystander-blocks-the-holder-and-loses-its-line`.
 `TestAStrangerSavesNothingUntilALostLockIsReleased` is unchanged, and demands the failure after the wait.

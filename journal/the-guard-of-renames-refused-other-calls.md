@@ -14,6 +14,6 @@ A later test found that `link` did not count as a use of its file, and that the 
 
 **What was not built.** A second node gives `inotify` a dead inode. A limit on the time between the lookups would give a starved renamer a false success.
 
-**Left.** Where the mount may not trace the caller, the second of two such `mkdir`s still gets `ESTALE` once. So can a hidden thread's call with two paths that have both changed.
+**Left.** Where the mount may not trace the caller, the second of two such `mkdir`s still gets `ESTALE` once (`hidden-mkdir-of-a-renamed-directory-fails-with-estale` is expected to fail). So can a hidden thread's call with two paths that have both changed.
 
 **Tests.** `linked-file-gives-estale-below-a-moved-directory`, `mkdir-of-a-renamed-directory-fails-with-estale`, `hidden-program-gets-estale-after-two-renames`, `TestALookupThatDoesNotFollowThatOfTheOldNameIsNoRenames`.

@@ -100,11 +100,25 @@ func (n *node) isDraftUnder(l *fileLock) bool {
 
 // graceLeft returns how much longer calls may wait for l, which is lost. The caller holds mu.
 func (l *fileLock) graceLeft() time.Duration {
-	if l.firstMet.IsZero() {
-		l.firstMet = time.Now()
-	}
 	silence := min(time.Since(l.firstMet), time.Since(l.lastRefused))
 	return min(lostLockGrace-silence, longestGrace-time.Since(l.firstMet))
+}
+
+// excuseStalls begins l's grace anew whenever the mount or its servers have stalled, as its holder may have been waiting for those.
+func (f *fileSystem) excuseStalls(l *fileLock) {
+	for isAwaited := true; isAwaited; {
+		began := time.Now()
+		if pause(f.life, briefWait/4) != nil {
+			return
+		}
+		_, _ = f.client.Stat(f.life, "/") // Only its time matters.
+		f.mu.Lock()
+		if time.Since(began) > briefWait {
+			l.lastRefused = time.Now()
+		}
+		isAwaited = len(l.ranges) > 0 && l.graceLeft() > 0
+		f.mu.Unlock()
+	}
 }
 
 // noteRefusal records that a process has asked for a lock that it has lost, and so is not waiting for a worker.
@@ -204,6 +218,10 @@ func (f *fileSystem) awaitLostLock(ctx context.Context, n *node, l *fileLock, is
 	defer f.mu.Unlock()
 	if isUnder(l) {
 		return false
+	}
+	if l.firstMet.IsZero() {
+		l.firstMet = time.Now()
+		go f.excuseStalls(l)
 	}
 	l.awaitedOn = append(l.awaitedOn, n)
 	defer func() {

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'
-import errno, multiprocessing
+import errno, glob, multiprocessing
 forks = multiprocessing.get_context("fork"); locked, written, finish = (forks.Event() for _ in range(3))
 save(A + "/count", b"00"); save(A + "/lock", b"")
 def add(fd, n): os.pwrite(fd, b"%02d" % (int(os.pread(fd, 2, 0)) + n), 0)
@@ -21,6 +21,7 @@ holder = (threading.Thread if CONTROL else forks.Process)(target=hold); holder.s
 with open(B + "/lock") as lock:
     fcntl.flock(lock, fcntl.LOCK_EX); fd = os.open(B + "/count", os.O_RDWR); add(fd, 10); os.close(fd)
 finish.set(); worker.join()
-if (worker.exitcode, read(B + "/count")) not in [(0, b"11"), (errno.EIO, b"10")]:
+if (worker.exitcode, read(B + "/count")) not in [(0, b"11")] + ([] if CONTROL else [(errno.EIO, b"10")]):
     bug("1 and 10 were added under the lock, the close ended with", worker.exitcode, "and the counter is", read(B + "/count"))
+if worker.exitcode and b"01" not in map(read, glob.glob(T + "/c/users/alice/unsaved/*/*count")): bug("no copy of the edit is kept")
 PY

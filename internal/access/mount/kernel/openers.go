@@ -116,6 +116,9 @@ type Search struct {
 
 // FindOpener returns a process that has the file open, or 0.
 func (s Search) FindOpener() uint32 {
+	if open, _ := s.IsOpenIn(s.By); open { // Its children have the file too, and soon end.
+		return s.By
+	}
 	searched := map[uint32]bool{}
 	// A process may hand the file to a child, and end, during one pass.
 	for range 3 {
