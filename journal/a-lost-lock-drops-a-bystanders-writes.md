@@ -26,6 +26,8 @@ So a draft that outlasts a lost lock has only writes from while that was certain
 With seed 5311, 16 calls failed together: SQLite takes `EIO` on its WAL index for "busy",
 and asked again for 10.2 s before it let go. A holder that asks is not waiting for a worker, so the ten seconds now count from its last refusal, up to a minute in all.
 With seed 5321, 12 calls failed as a pause of the mount and faults of its nodes used up those seconds. A stall of either now starts them anew too. That has no test of its own.
+With seed 5331, at a load of 300, a holder still kept its lock for too long, and 18 calls failed. That was not traced.
+A write that was repeated after its wait did not count as late, and replaced the next holder's rewrite. It counts now (`write-that-outwaits-a-lost-lock-undoes-the-next-holder`).
 With seed 52012, 65 calls failed for the lock of a mount that had been killed. Strangers now wait 15 s for those too (`bystander-outwaits-an-earlier-mounts-lock`).
 
 An independent test of this fix found that a holder which had forked into the background passed for a stranger: its append under a lost lock was saved, and its save under a good one was replaced.

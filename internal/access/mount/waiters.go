@@ -25,10 +25,10 @@ const (
 	afterVainYield = 10 * time.Second
 )
 
-// mirrorOf returns where waiters for r show themselves. It lies behind turnRange.
+// mirrorOf returns where waiters for r show themselves. It lies behind endRange.
 func mirrorOf(r client.Range, exclusive bool) client.Range {
-	const room = math.MaxUint64 - endOfLocks - 1
-	return client.Range{Start: turnRange.End + min(r.Start, room-1), End: turnRange.End + min(r.End, room), Exclusive: exclusive}
+	room := math.MaxUint64 - endRange.End
+	return client.Range{Start: endRange.End + min(r.Start, room-1), End: endRange.End + min(r.End, room), Exclusive: exclusive}
 }
 
 // mirrorLock returns a lock for the mirror of l's file, which holds nothing yet.
@@ -100,7 +100,7 @@ func (f *fileSystem) yieldToWaiters(waiting context.Context, l *fileLock, r clie
 	}()
 	for {
 		waiter, _ := mirror.Test(waiting, mirrorOf(r, true)) // If a failure lasts, the lock's call reports it.
-		if waiter == nil || waiter.Start < turnRange.End {
+		if waiter == nil || waiter.Start < endRange.End {
 			return
 		}
 		if holder, err := mirror.Test(waiting, r); holder != nil || err != nil || pause(waiting, turnInterval/4) != nil {
