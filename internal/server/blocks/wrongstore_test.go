@@ -115,3 +115,20 @@ func TestARestoredCopySparesTheBucketOfAStoppedOriginal(t *testing.T) {
 		openbug.Shown(t, "the copy takes the bucket for its own")
 	}
 }
+
+// See journal/a-receipt-stood-for-an-object-that-was-not-there.md.
+func TestANodeGivenAnotherEndpointInAnOutageUploadsNothingThere(t *testing.T) {
+	openbug.Expect(t)
+	var down gate
+	down.Store(new(func(*http.Request) bool { return false }))
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 2, func(c *cluster) { c.s3 = &S3Config{Config: config} }, through(&down))
+	other, elsewhere := memorys3.Start(t)
+	config.Endpoint = elsewhere.Endpoint
+	c.s3 = &S3Config{Config: config}
+	blocks, _ := someBlocks(1, 100)
+	err := c.add().Put(c.ctx, blocks)
+	if len(other.Keys("blocks/")) > 0 {
+		openbug.Shown(t, "the block is in the other store, and the put gave %v", err)
+	}
+}
