@@ -34,6 +34,8 @@ type stage struct {
 
 	// admitsForks has a device that is on another history shown so, as honest nodes do.
 	admitsForks atomic.Bool
+	// swallows, unless nil, picks requests that get no answer.
+	swallows atomic.Pointer[func(*wire.Request) bool]
 }
 
 // A script runs after a device's hello. It reports whether the session goes on.
@@ -234,6 +236,9 @@ func (s *stage) serveSession(conn *wire.Conn) {
 			codec.Decode(body, &reads)
 			request = wire.Request{Structure: reads.Structure, ReadOptions: reads.Options[0]}
 		default:
+			continue
+		}
+		if swallows := s.swallows.Load(); swallows != nil && (*swallows)(&request) {
 			continue
 		}
 		for _, block := range request.Blocks {

@@ -1,0 +1,90 @@
+package branch
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+func dealsFor(readers ...string) client.Rule {
+	return client.Rule{Path: "/deals", Readers: readers, Writers: []string{"alice"}}
+}
+
+// stageWithDeals has a file that Carol may not read.
+func stageWithDeals(t *testing.T) *stage {
+	s := newStage(t)
+	s.as("founder", func(c *client.Client) {
+		s.enrol(c, "carol")
+		fx.Must(c.Apply(s.ctx, client.Mkdir("/deals", client.Attr{})))
+		s.ok(c.SetRule(s.ctx, dealsFor("alice")))
+		fx.Must(c.WriteFile(s.ctx, "/deals/old", []byte("secret")))
+	})
+	return s
+}
+
+// interrupt has the founder give up on the first amendment that stalls picks, and reports whether that had a key for Carol.
+func (s *stage) interrupt(stalls func(*wire.Request) bool, change func(context.Context, *client.Client) error) bool {
+	ctx, giveUp := context.WithCancel(s.ctx)
+	defer giveUp()
+	carol := s.deviceOf(s.keyOf("carol").Public())
+	var hadKey atomic.Bool
+	s.swallows.Store(new(func(r *wire.Request) bool {
+		if r.Structure.Op != format.OpAmend || !stalls(r) {
+			return false
+		}
+		hadKey.Store(slices.ContainsFunc(r.Grants, func(g format.Grant) bool { return g.Device == carol }))
+		giveUp()
+		return true
+	}))
+	defer s.swallows.Store(nil)
+	c := fx.Must(client.Open(s.ctx, client.Options{Home: s.home("founder"), RootKeys: s.rootKeys()}))
+	defer c.Close(ctx)
+	if err := change(ctx, c); err == nil || ctx.Err() == nil {
+		s.t.Fatal("no amendment was stalled:", err)
+	}
+	return hadKey.Load()
+}
+
+func anyAmendment(*wire.Request) bool { return true }
+
+func addCarol(ctx context.Context, c *client.Client) error {
+	return c.SetRule(ctx, dealsFor("alice", "carol"))
+}
+
+func TestAFailedAttemptToAddAReaderSendsHerNoKey(t *testing.T) {
+	if stageWithDeals(t).interrupt(anyAmendment, addCarol) {
+		t.Error("the servers have a key for Carol, who is no reader")
+	}
+}
+
+func TestAReaderGetsHerKeysAfterAnInterruption(t *testing.T) {
+	hasGrants := func(r *wire.Request) bool { return len(r.Grants) > 0 }
+	for name, stalls := range map[string]func(*wire.Request) bool{"of the rule": anyAmendment, "of the grants": hasGrants} {
+		t.Run(name, func(t *testing.T) {
+			s := stageWithDeals(t)
+			s.interrupt(stalls, addCarol)
+			s.as("founder", func(c *client.Client) { s.ok(c.FinishKeyChange(s.ctx)) })
+			s.as("carol", func(c *client.Client) {
+				if got, _, err := c.ReadFile(s.ctx, "/deals/old"); string(got) != "secret" {
+					t.Errorf("Carol reads %q: %v", got, err)
+				}
+			})
+		})
+	}
+}
+
+// See journal/a-failed-attempt-left-a-key-in-use.md.
+func TestAFailedAttemptToAddAnAdministratorSendsHerNoKey(t *testing.T) {
+	openbug.Expect(t)
+	appoint := func(ctx context.Context, c *client.Client) error { return c.SetAdmin(ctx, "carol", true) }
+	if stageWithDeals(t).interrupt(anyAmendment, appoint) {
+		openbug.Shown(t, "the servers have a key for Carol, who is no administrator")
+	}
+}
