@@ -190,7 +190,7 @@ func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft
 		return err
 	}
 	if err := c.withdrawOffers(ctx); err != nil {
-		c.log.Warn(`keys were sent for somebody who has not become a reader: an administrator should run "forkguard rekey"`, "error", err)
+		c.log.Warn(`a change of readers is unfinished: an administrator should run "forkguard rekey"`, "error", err)
 	}
 	return err
 }

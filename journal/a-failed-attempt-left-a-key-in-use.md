@@ -6,11 +6,16 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** Grants travel with their amendment. Keys were replaced only when the policy lost a reader, and it had never named this one.
 
-**Fix.** The home records each such offer before it is signed. Once no amendment is under way, an offer whose device is no reader, of a secret that is still in use, makes the device replace the keys. After an interruption its next command does.
-It costs a synced file for each enrolment or new reader, and a whole `rekey` after a failure.
+**First fix.** The home records each such offer before it is signed, and one that is left over makes the device replace the keys. After an interruption its next command does.
+That still let him decrypt what had been written before.
 
-**Not built: sending the grants after the amendment.** A kill between the two would leave a reader, or an administrator, with no keys under honest servers. It would also protect little: servers that hold a signed amendment can apply it, and so get the grants.
+**Fix.** A new reader's grants follow in an amendment that changes nothing, once the first is acknowledged. Servers can still get them, by letting the first succeed, but the administrator's policy then names him.
+An offer that is left over has the keys replaced as before, which now also gives them to a reader whose grants were never sent.
 
-**What remains.** He may decrypt what was written before the new keys, like any former reader. If the device never runs again, or is no longer an administrator's, nothing is replaced; in the second case it warns. `root claim` records no offer.
+It costs a second amendment for each enrolment or new reader. A kill between the two leaves him with no keys until that device's next command, or any administrator's `rekey`.
 
-**Test.** `TestAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent`.
+**What remains.** Grants still travel with an amendment that has a charter. The trial that deferred those too was given up on reading `maySkip`: a kill would leave an administrator with no keys,
+and one who then dismisses their maker passes over them, which cuts off that zone's past. That trades a leak under hostile servers for a loss under honest ones. Nor can one who hands the office over send anything afterwards. `root claim` records no offer.
+
+**Tests.** `TestAFailedAttemptToAddAReaderSendsHerNoKey`, `TestAReaderGetsHerKeysAfterAnInterruption`, `TestAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent`.
+`TestAFailedAttemptToAddAnAdministratorSendsHerNoKey` is expected to fail.
