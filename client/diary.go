@@ -272,4 +272,10 @@ func (d *recentWrites) write(s *save) (err error) {
 }
 
 // HomeCipher encrypts what a program keeps in the home, under the device's key, so that a passphrase covers it. It chooses its own nonces.
-func (c *Client) HomeCipher() cipher.AEAD { return c.recent.box }
+// It fails for a job that was opened without its token, and so lacks that key.
+func (c *Client) HomeCipher() (cipher.AEAD, error) {
+	if err := c.device.CheckToken(); err != nil {
+		return nil, err
+	}
+	return c.recent.box, nil
+}

@@ -173,7 +173,7 @@ func (d *core) policyChanged() {
 	}
 	if d.isJob() {
 		d.me = d.config.Job.Token.Maker
-		d.enrolled = int(d.me) < len(p.Devices) && !d.job.lacksToken()
+		d.enrolled = int(d.me) < len(p.Devices) && d.CheckToken() == nil
 		d.working.Store(d.enrolled && d.fatal == nil)
 		return
 	}
@@ -404,7 +404,7 @@ func (d *Device) Status() Status {
 		BadAnswers: d.session.badAnswers, Replayed: d.session.replayed, Generation: d.verifier.Head.Generation,
 		SpotChecked: d.spots.spotChecked, SpotChance: d.spots.sampler.chance,
 	}
-	if d.enrolled {
+	if d.enrolled || d.isJob() && d.verifier.Policy != nil {
 		me := d.verifier.Policy.Devices[d.me]
 		s.User, s.Device, s.Head = d.verifier.Policy.Users[me.User].Name, me.Name, d.verifier.Head.Head()
 		if d.isJob() {

@@ -59,8 +59,13 @@ type job struct {
 
 func (d *core) isJob() bool { return d.config.Job != nil }
 
-// lacksToken reports whether the job was opened without its token. It then never counts as enrolled, and so signs no structure.
-func (j *job) lacksToken() bool { return j.config.Job.Signature == format.Signature{} }
+// CheckToken fails for a job that was opened without its token. That never counts as enrolled, and so signs no structure.
+func (d *core) CheckToken() error {
+	if d.isJob() && d.config.Job.Signature == (format.Signature{}) {
+		return errNoToken
+	}
+	return nil
+}
 
 // HasHadTokens reports whether any token was made up to the accepted head.
 func (d *Device) HasHadTokens() bool {
@@ -86,6 +91,9 @@ func (d *Device) Confirm(ctx context.Context) error {
 
 // ConfirmHome is Confirm for the results of earlier runs too.
 func (d *Device) ConfirmHome(ctx context.Context) error {
+	if err := d.CheckToken(); err != nil {
+		return err
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.isJob() && d.verifier.FinishedSize > 0 {
@@ -122,8 +130,8 @@ func notAdmitted(err error) error {
 
 // startAtToken is start for a job, which needs only the policy of its token's head.
 func (j *job) startAtToken(ctx context.Context) error {
-	if j.lacksToken() {
-		return errNoToken
+	if err := j.CheckToken(); err != nil {
+		return err
 	}
 	var memory verify.DurableState
 	all, err := callArchive(ctx, &j.history, wire.CallPolicy, &wire.Range{To: j.config.Invited.Number + 1}, func(all *wire.Amendments) (err error) {

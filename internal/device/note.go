@@ -257,7 +257,7 @@ func (d *Device) prove(ctx context.Context) (verify.Verdict, error) {
 	if err == nil {
 		return verify.Consistent, nil
 	}
-	if errors.Is(err, ErrNoAnswer) {
+	if errors.Is(err, ErrNoAnswer) || errors.Is(err, errNoToken) {
 		err = nil
 	}
 	return verify.Unproven, err

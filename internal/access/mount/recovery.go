@@ -15,7 +15,7 @@ func KeepDeferredReplacements(c *client.Client, home string, logger *slog.Logger
 	if !HasDeferred(home) {
 		return nil
 	}
-	log, left, err := openLog(home, c.HomeCipher())
+	log, left, err := openLogOf(c, home)
 	if err != nil {
 		return err
 	}

@@ -48,8 +48,16 @@ func SaveDeferred(ctx context.Context, c *client.Client, home string, logger *sl
 	return nil
 }
 
+func openLogOf(c *client.Client, home string) (*deferLog, backlog, error) {
+	box, err := c.HomeCipher()
+	if err != nil {
+		return nil, backlog{}, err
+	}
+	return openLog(home, box)
+}
+
 func replay(ctx context.Context, q *queue) error {
-	log, left, err := openLog(q.home, q.client.HomeCipher())
+	log, left, err := openLogOf(q.client, q.home)
 	if err != nil {
 		return err
 	}
@@ -183,7 +191,7 @@ func (q *queue) startLog(ctx context.Context) (stop func(), err error) {
 	if HasDeferred(q.home) {
 		return nil, errors.New("an earlier mount has left changes to save first")
 	}
-	if q.disk, _, err = openLog(q.home, q.client.HomeCipher()); err != nil {
+	if q.disk, _, err = openLogOf(q.client, q.home); err != nil {
 		return nil, err
 	}
 	liveLogs.Store(q.client, nil)

@@ -32,7 +32,7 @@ func newLogBench(t *testing.T, names ...string) logBench {
 	b.fs.TempDir = b.home
 	b.fs.Writeback = true
 	b.fs.queue = newQueue(alice, b.fs.Options, nil)
-	b.fs.queue.disk, _, err = openLog(b.home, alice.HomeCipher())
+	b.fs.queue.disk, _, err = openLogOf(alice, b.home)
 	b.check(err)
 	t.Cleanup(func() { b.fs.queue.disk.file.Close() })
 	for alice.Owned("/d/f") == nil {
@@ -147,7 +147,7 @@ func TestALogOfVersionOneIsRead(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(home, deferLogName), fixture.Must(os.ReadFile("testdata/deferred-1")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	log, left, err := openLog(home, newLockBench(t).fs.client.HomeCipher())
+	log, left, err := openLogOf(newLockBench(t).fs.client, home)
 	if err != nil {
 		t.Fatal(err)
 	}
