@@ -31,7 +31,18 @@ func SealFirst(ctx context.Context) context.Context { return device.SealFirst(ct
 
 // Note returns this device's signed statement of what it has seen, as text. It
 // first seals the device's operations, if the servers answer before ctx ends.
-func (c *Client) Note(ctx context.Context) (string, error) { return c.device.Note(ctx), nil }
+func (c *Client) Note(ctx context.Context) (string, error) {
+	var disputed []uint64
+	for _, r := range c.keys.home.Comparisons() {
+		if Verdict(r.Verdict) == Forked && len(disputed) < maxDisputed {
+			disputed = append(disputed, r.Head.Size)
+		}
+	}
+	return c.device.Note(ctx, disputed...), nil
+}
+
+// maxDisputed is to how many of the devices last found on other branches a note has room to show their forks.
+const maxDisputed = 7
 
 // Compare checks another device's note against this one's history. It needs no
 // server. A fork raises the alarm, which is then returned beside every verdict.

@@ -55,5 +55,7 @@ These were weighed, and not built:
 | Short fingerprints in place of hashes. | She cannot check them against her head, so servers would send those of the job's branch. |
 | The job waits for somebody who stays. | That is a countersigned token, the default once two listeners are named. |
 
+**Left to try**, for a note that leaves out its window: there she does hold the pin, so the bound above does not apply. Her answer could have that one pin's path in the tally.
+
 **Tests.** `an-unattended-jobs-note-does-not-prove-its-fork`, `a-copied-homes-note-does-not-prove-its-fork`, and `trail_test.go` in `verify` and `device`.
 Expected to fail: `TestServersCannotHideAJobsForkBehindEmptyEpochs`, `TestAnHonestNoteIsConsistentBeyondTheTrail`, `TestANoteWithNoWindowShowsAForkBeyondItsTrail`.

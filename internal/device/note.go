@@ -107,13 +107,13 @@ func parseNote(text string, layout func(*verify.Note, *codec.Coder)) (*verify.No
 	return n, nil
 }
 
-// Note returns the device's note. It seals first, if the servers answer in time.
-func (d *Device) Note(ctx context.Context) string {
+// Note returns the device's note. It seals first, if the servers answer in time. disputed is as in verify.Client.Note.
+func (d *Device) Note(ctx context.Context, disputed ...uint64) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sealer.sealAll(ctx) // if that fails, the note says so
 	d.evidence.traceSuccession()
-	return FormatNote(d.verifier.Note(d.config.FS, d.disputedSizes()...))
+	return FormatNote(d.verifier.Note(d.config.FS, append(d.disputedSizes(), disputed...)...))
 }
 
 // disputedSizes returns that of the head which the alarm shows to be on another branch, if any. The mutex is held.

@@ -9,10 +9,13 @@ keyed /out && token=$(as bob token create --unattended /out) || exit 2
 echo built | job honest put - /out/f && job honest note >$T/honest.note || exit 2
 "$FG" dev attack $C fork bob || exit 2
 echo built | job forked put - /out/g && job forked note >$T/forked.note || exit 2
+echo built | job second put - /out/h && job second note >$T/second.note || exit 2
 for i in $(seq 40); do echo $i | as alice put - /other || exit 2; done
 for i in $(seq 30); do echo $i | as carol put - /other && as alice cat /other >/dev/null || exit 2; done
 "$FG" dev down $C
 exits 0 as carol --timeout 1s compare $T/honest.note
 exits 4 as carol --timeout 1s compare $T/forked.note
+exits 4 as carol --timeout 1s compare $T/second.note
 as carol --timeout 1s note >$T/carol.note
+exits 4 job second --timeout 1s compare $T/carol.note
 exits 4 job forked --timeout 1s compare $T/carol.note
