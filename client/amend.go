@@ -11,7 +11,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/device/home"
 )
 
 // A draft is a copy of the policy for an administrator to edit. The lists
@@ -149,17 +148,6 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 			return device.Draft{}, nil, err
 		}
 	}
-	// Only an administrator can send grants by themselves, and nothing may come between an interim amendment and the next.
-	// A charter's grants stay with it, since an administrator who was left without keys could replace them and cut off the past.
-	if d.Administers(me) && !d.interim && edits.Charter == nil {
-		d.grants = slices.DeleteFunc(d.grants, func(g format.Grant) bool {
-			follows := isOffer(p, &device.Draft{Edits: edits}, g)
-			if follows {
-				later = append(later, g)
-			}
-			return follows
-		})
-	}
 	fitting := len(d.grants)
 	switch {
 	case d.isPart: // its escrow may take all the room
@@ -167,7 +155,7 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 	case d.repeatable:
 		fitting = min(fitting, c.keys.grantsPerRequest)
 	}
-	return device.Draft{Edits: edits, Grants: d.grants[:fitting], Fences: d.fences}, append(later, d.grants[fitting:]...), nil
+	return device.Draft{Edits: edits, Grants: d.grants[:fitting], Fences: d.fences}, d.grants[fitting:], nil
 }
 
 // editAsAdmin changes the policy in one step. If another administrator gets in first,
@@ -190,7 +178,7 @@ func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft
 		return err
 	}
 	if err := c.withdrawOffers(ctx); err != nil {
-		c.log.Warn(`a change of readers is unfinished: an administrator should run "forkguard rekey"`, "error", err)
+		c.log.Warn(`keys were sent for somebody who has not become a reader: an administrator should run "forkguard rekey"`, "error", err)
 	}
 	return err
 }
@@ -230,7 +218,6 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 	debt := &debtNote{keys: c.keys}
 	defer debt.end()
 	var later []format.Grant
-	var offers []home.Offer
 	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) {
 		draft, rest, err := c.prepare(ctx, p, me, func(d *draft) error {
 			err := edit(d)
@@ -243,8 +230,7 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 			err = debt.begin()
 		}
 		if err == nil {
-			offers = offersOf(p, &draft, later)
-			err = c.keys.offers.record(offers)
+			err = c.keys.offers.record(p, draft)
 		}
 		return draft, err
 	})
@@ -253,13 +239,10 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 	}
 	saved, err := pending.Wait(ctx)
 	debt.end()
-	if err == nil && saved.Result.Status == format.OK {
+	if err == nil && saved.Result.Status == format.OK && revokes {
 		if err := c.sendGrants(ctx, later); err != nil {
 			return 0, fmt.Errorf("the change was made, but some devices lack their keys until it is made again: %w", err)
 		}
-		c.keys.offers.forget(offers) // if that fails, the keys are replaced needlessly
-	}
-	if err == nil && saved.Result.Status == format.OK && revokes {
 		if interim {
 			return format.OK, nil
 		}

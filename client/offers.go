@@ -11,9 +11,9 @@ import (
 	"forkguard.dev/forkguard/internal/device/home"
 )
 
-// Servers have the grants that travel with an amendment even if it fails. So those for a new reader follow once it is saved.
-// Each such offer is recorded in the home before the amendment is signed, and is forgotten only once it has been delivered or
-// the zone has a newer key. One that is left over has the keys replaced, which is right whatever has been sent or saved.
+// Grants travel with their amendment, so the servers have them even if it fails. No zone may go on using a secret that was
+// wrapped to a device which is no reader. So each offer to a new reader is recorded in the home before it is signed, and
+// is forgotten only once that device is a reader or the zone has a newer key.
 
 // An offerBook guards that record.
 type offerBook struct {
@@ -34,56 +34,22 @@ func (b *offerBook) hold() (release func()) {
 	}
 }
 
-// isOffer reports whether a grant in a draft on top of p opens a zone's past to a device that is no reader of it.
-func isOffer(p *state.Policy, d *device.Draft, g format.Grant) bool {
-	zone := grantedKey(p, d, g).Zone
-	return int(zone) < len(p.Rules) && !isReader(p, zone, g.Device)
-}
-
-func grantedKey(p *state.Policy, d *device.Draft, g format.Grant) *format.ZoneKey {
-	if int(g.Key) < len(p.Keys) {
-		return &p.Keys[g.Key]
-	}
-	return &d.Edits.Keys[int(g.Key)-len(p.Keys)]
-}
-
-// offersOf returns those among the grants that go with or after a draft on top of p.
-func offersOf(p *state.Policy, d *device.Draft, later []format.Grant) (offers []home.Offer) {
+// record adds the offers that a draft makes on top of p.
+func (b *offerBook) record(p *state.Policy, d device.Draft) error {
+	var offers []home.Offer
+	keys := slices.Concat(p.Keys, d.Edits.Keys)
 	devices := make(map[format.DeviceID]format.PublicKey)
 	for _, device := range slices.Concat(p.Devices, d.Edits.Devices) {
 		devices[device.ID] = device.Key
 	}
-	for _, g := range slices.Concat(d.Grants, later) {
-		if !isOffer(p, d, g) {
+	for _, g := range d.Grants {
+		zone := keys[g.Key].Zone
+		if int(zone) >= len(p.Rules) || p.Rules[zone].Removed || isReader(p, zone, g.Device) {
 			continue
 		}
-		granted := grantedKey(p, d, g) // if that is new, it leads to the present one
-		for _, check := range slices.Compact([]format.Hash{granted.Check, p.NewestKey(granted.Zone).Check}) {
-			offers = append(offers, home.Offer{Zone: granted.Zone, Check: check, Device: devices[g.Device]})
-		}
+		// If the grant is of a new key, that leads to the present one.
+		offers = append(offers, home.Offer{Zone: zone, Check: p.NewestKey(zone).Check, Device: devices[g.Device]})
 	}
-	return offers
-}
-
-// forget removes offers that have been delivered.
-func (b *offerBook) forget(offers []home.Offer) error {
-	if len(offers) == 0 {
-		return nil
-	}
-	isDelivered := make(map[home.Offer]bool, len(offers))
-	for _, o := range offers {
-		isDelivered[o] = true
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	all, err := b.home.Offers()
-	if err != nil {
-		return err
-	}
-	return b.home.SetOffers(slices.DeleteFunc(all, func(o home.Offer) bool { return isDelivered[o] }))
-}
-
-func (b *offerBook) record(offers []home.Offer) error {
 	if len(offers) == 0 {
 		return nil
 	}
@@ -96,28 +62,26 @@ func (b *offerBook) record(offers []home.Offer) error {
 	return b.home.SetOffers(append(earlier, offers...))
 }
 
-// hasAny reports whether offers are recorded. It says no during a hold.
-func (b *offerBook) hasAny() (bool, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	offers, err := b.home.Offers()
-	return b.underWay == 0 && len(offers) > 0, err
-}
-
 // hasFailed forgets the offers that p has made harmless, and reports whether any is left. It says no during a hold.
 func (b *offerBook) hasFailed(p *state.Policy) (bool, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.underWay > 0 {
+	if b.underWay > 0 || p == nil {
 		return false, nil
 	}
 	offers, err := b.home.Offers()
 	if len(offers) == 0 {
 		return false, err
 	}
+	ids := make(map[format.PublicKey]format.DeviceID, len(p.Devices))
+	for _, device := range p.Devices {
+		ids[device.Key] = device.ID
+	}
 	offers = slices.DeleteFunc(offers, func(o home.Offer) bool {
 		newest := p.NewestKey(o.Zone)
-		return newest == nil || newest.Check != o.Check
+		isInUse := newest != nil && newest.Check == o.Check && !p.Rules[o.Zone].Removed
+		id, isEnrolled := ids[o.Device]
+		return !isInUse || isEnrolled && isReader(p, o.Zone, id)
 	})
 	return len(offers) > 0, b.home.SetOffers(offers)
 }
@@ -125,7 +89,7 @@ func (b *offerBook) hasFailed(p *state.Policy) (bool, error) {
 // withdrawOffers replaces the keys if an offer has failed. Otherwise it asks no server.
 func (c *Client) withdrawOffers(ctx context.Context) error {
 	book := &c.keys.offers
-	if hasAny, err := book.hasAny(); !hasAny {
+	if hasFailed, err := book.hasFailed(c.device.KnownPolicy()); !hasFailed {
 		return err
 	}
 	p, err := c.freshPolicy(SettleFirst(ctx)) // the amendment may have applied unseen

@@ -8,7 +8,7 @@ import (
 	"forkguard.dev/forkguard/client"
 )
 
-// Alice's amendment loses to Bob's, and she then gives up. Her home does not record whether Carol's grant was sent.
+// Alice's amendment loses to Bob's, and she then gives up. The servers have had Carol's grant all the same.
 func TestAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	as(t, cluster, "carol")

@@ -203,17 +203,8 @@ const grantsPerRequest = 100_000
 // sendGrants sends grants of keys that the policy has, with amendments that change nothing.
 func (c *Client) sendGrants(ctx context.Context, grants []format.Grant) error {
 	for part := range slices.Chunk(grants, c.keys.grantsPerRequest) {
-		if err := c.sendPastRivals(ctx, part); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Client) sendPastRivals(ctx context.Context, grants []format.Grant) error {
-	for {
 		pending, err := c.device.Submit(ctx, func(*state.Policy) (device.Draft, error) {
-			return device.Draft{Edits: new(format.Edits), Grants: grants}, nil
+			return device.Draft{Edits: new(format.Edits), Grants: part}, nil
 		})
 		if err != nil {
 			return err
@@ -222,8 +213,9 @@ func (c *Client) sendPastRivals(ctx context.Context, grants []format.Grant) erro
 		if err != nil {
 			return err
 		}
-		if saved.Result.Status != format.Conflict {
-			return refusals[saved.Result.Status]
+		if err := refusals[saved.Result.Status]; err != nil {
+			return err
 		}
 	}
+	return nil
 }

@@ -125,8 +125,8 @@ func TestARevocationDoubtsNoColleagueWhoWasEnrolledBeforeTheTheft(t *testing.T) 
 // The thief has a copy of the key, and its owner still uses it to enrol her new laptop.
 func TestADeviceThatAThiefEnrolledBeforeTheRevokingOneOpensNothing(t *testing.T) {
 	cluster, old, bob := start(t, 1)
-	since := must(old.Policy(old.ctx)).Number + 1
 	planted := enrolDevice(cluster, old, "carol", "planted")
+	since := must(old.Policy(old.ctx)).Number
 	laptop := enrolDevice(cluster, old, "alice", "laptop")
 	err := laptop.Revoke(laptop.ctx, "alice", "test")
 	if !errors.Is(err, client.ErrAppointees) || !strings.Contains(err.Error(), fmt.Sprintf("device carol/planted (change %d)", since)) {

@@ -1,21 +1,18 @@
 # A failed attempt to add a reader left his key in use
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed for later saves, and open for earlier ones.
 
 **Found by** a review of the limits that the manual states. An administrator enrols a device or adds a reader, and the amendment fails. Hostile servers could pass on its grants, which then opened all later saves too.
 
 **Cause.** Grants travel with their amendment. Keys were replaced only when the policy lost a reader, and it had never named this one.
 
-**First fix.** The home records each such offer before it is signed, and one that is left over makes the device replace the keys. After an interruption its next command does.
-That still let him decrypt what had been written before.
+**Fix.** The home records each such offer before it is signed. Once no amendment is under way, an offer whose device is no reader, of a secret that is still in use, makes the device replace the keys. After an interruption its next command does.
+It costs a synced file for each enrolment or new reader, and a whole `rekey` after a failure.
 
-**Fix.** A new reader's grants follow in an amendment that changes nothing, once the first is acknowledged. Servers can still get them, by letting the first succeed, but the administrator's policy then names him.
-An offer that is left over has the keys replaced as before, which now also gives them to a reader whose grants were never sent.
+**Built, and taken out again: sending the grants after the amendment** (ea748e17). It closed the leak of earlier saves, but for a new administrator, whose grants must stay with his charter.
+It costs a second amendment, and a kill between the two leaves the reader with no keys until the next command. Three tests that count amendments or use a void one's grants failed, and five ran out of time on an overloaded machine.
+Those were not all explained, so it is out until they are. It has not been shown to be wrong, and is the fix left to try.
 
-It costs a second amendment for each enrolment or new reader. A kill between the two leaves him with no keys until that device's next command, or any administrator's `rekey`.
+**What remains.** He may decrypt what was written before the new keys, like any former reader. If the device never runs again, or is no longer an administrator's, nothing is replaced; in the second case it warns. `root claim` records no offer.
 
-**What remains.** Grants still travel with an amendment that has a charter. The trial that deferred those too was given up on reading `maySkip`: a kill would leave an administrator with no keys,
-and one who then dismisses their maker passes over them, which cuts off that zone's past. That trades a leak under hostile servers for a loss under honest ones. Nor can one who hands the office over send anything afterwards. `root claim` records no offer.
-
-**Tests.** `TestAFailedAttemptToAddAReaderSendsHerNoKey`, `TestAReaderGetsHerKeysAfterAnInterruption`, `TestAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent`.
-`TestAFailedAttemptToAddAnAdministratorSendsHerNoKey` is expected to fail.
+**Test.** `TestAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent`. `TestAFailedAttemptToAddAReaderSendsHerNoKey` is expected to fail.

@@ -51,8 +51,6 @@ func TestANewcomerWhoseNumberIsAnothersIsNotToldConsistent(t *testing.T) {
 		w.ok(c.Enrol(ctx, requests["dave"]))
 		w.ok(c.Enrol(ctx, requests["carol"]))
 	})
-	// The void enrolment had no key for her, but the servers can hand her that of the later one.
-	w.ok(home.Dir(w.home("carol")).SetGrants(w.main.Grants(w.deviceOf(w.keyOf("carol").Public()))))
 	for range 3 {
 		w.noteOf("dave")
 	}
