@@ -107,13 +107,13 @@ func parseNote(text string, layout func(*verify.Note, *codec.Coder)) (*verify.No
 	return n, nil
 }
 
-// Note returns the device's note. It seals first, if the servers answer in time.
-func (d *Device) Note(ctx context.Context) string {
+// Note returns the device's note. It seals first, if the servers answer in time. disputed is as in verify.Client.Note.
+func (d *Device) Note(ctx context.Context, disputed ...uint64) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sealer.sealAll(ctx) // if that fails, the note says so
 	d.evidence.traceSuccession()
-	return FormatNote(d.verifier.Note(d.config.FS, d.disputedSizes()...))
+	return FormatNote(d.verifier.Note(d.config.FS, append(d.disputedSizes(), disputed...)...))
 }
 
 // disputedSizes returns that of the head which the alarm shows to be on another branch, if any. The mutex is held.
@@ -257,7 +257,7 @@ func (d *Device) prove(ctx context.Context) (verify.Verdict, error) {
 	if err == nil {
 		return verify.Consistent, nil
 	}
-	if errors.Is(err, ErrNoAnswer) {
+	if errors.Is(err, ErrNoAnswer) || errors.Is(err, errNoToken) {
 		err = nil
 	}
 	return verify.Unproven, err
