@@ -6,7 +6,7 @@ Date: 2027-01-09. Status: open for locks, where an attempt was undone. Fixed for
 
 | cause | state |
 | --- | --- |
-| A shell's `> file` saves the empty file before it writes. Its text then counted as a write at the end, which may be an append, and so replaces nothing. | Fixed. A write at the start of an empty file, through a descriptor that was opened with `O_TRUNC`, is a rewrite. So is one with `RWF_APPEND` there. |
+| A shell's `> file` saves the empty file before it writes. Its text then counted as a write at the end, which may be an append, and so replaces nothing. | Fixed. A write at the start of an empty file, through a descriptor that was opened with `O_TRUNC`, becomes a rewrite if it would otherwise fail. So is one with `RWF_APPEND` there. |
 | A save under `--writeback`'s lease looked like one under a lock. | Fixed. From apply 7 on, a flag in the update says that its fences are only leases. Apply ignores it. |
 | A mount fences each update with all of its locks, and [a rewrite must not replace](an-overtaken-rewrite-fails.md) a holder's save. | Open. |
 

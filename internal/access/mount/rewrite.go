@@ -16,14 +16,14 @@ import (
 // See journal/an-overtaken-rewrite-fails.md.
 
 // continueRewrite comes before a write at an offset. A shell's `> file` has its truncation saved before
-// it writes, as it closes one descriptor. Its text is a rewrite all the same. The caller holds n's lock.
+// it writes, as it closes one descriptor. Its text is a rewrite all the same, should another machine save first. The caller holds n's lock.
 func (f *fileSystem) continueRewrite(n *node, in *fuse.WriteIn) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	fillsEmptyFile := n.draft == nil && n.info.Size == 0 && n.missed == 0 && in.Offset == 0
 	if fillsEmptyFile && f.handles[in.Fh].rewrites && len(n.dropped) == 0 && !f.isLocked(n) {
 		n.draft = f.newDraft(n)
-		n.draft.truncate(cut{of: n.info})
+		n.draft.followsCut = true
 	}
 }
 
