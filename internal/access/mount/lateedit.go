@@ -26,7 +26,7 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 		if h.writes {
 			h.outlivedLock = true
 			f.handles[id] = h
-			h.node.isLate = h.node.draft != nil
+			h.node.isLate = h.node.isLate || h.node.draft != nil || l.lost() // A write may be on its way.
 		}
 	}
 }
