@@ -270,8 +270,12 @@ func (a *app) keepAsking(ask func() *cmdproxy.Visit, stop <-chan struct{}) *cmdp
 }
 
 // passphrase asks at the terminal, since standard input may be carrying data.
-func (a *app) passphrase() ([]byte, error) {
-	return a.askPassphrase("this device's key", "FORKGUARD_PASSPHRASE", "Passphrase: ")
+// It asks only once, since a command that has given its home to a mount opens it again with nobody there.
+func (a *app) passphrase() (_ []byte, err error) {
+	if a.typed == nil {
+		a.typed, err = a.askPassphrase("this device's key", "FORKGUARD_PASSPHRASE", "Passphrase: ")
+	}
+	return bytes.Clone(a.typed), err
 }
 
 func (a *app) askPassphrase(key, variable, prompt string) ([]byte, error) {

@@ -60,6 +60,7 @@ type app struct {
 	move      move           // see stay.go
 	giveWay   func()         // has it leave the home to one that needs it more, unless nil
 	prompting atomic.Bool    // for a passphrase
+	typed     []byte         // the passphrase of the device's key
 	hosted    *client.Client // the host's, if this is another process's command
 	guest     *guest         // is set with hosted
 	// mounted is the mount in this process or its host, if there is one.

@@ -31,13 +31,14 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 	}
 }
 
-// hasLateEdit reports whether n's draft is such an edit. A mapping's pages may be as old as their handle. The caller holds n's lock.
+// hasLateEdit reports whether n's draft is such an edit. A mapping's pages may be as old as their handle, unless a holder has written them.
+// The caller holds n's lock.
 func (f *fileSystem) hasLateEdit(n *node) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	d := n.draft
 	isEdit := d.positioned && !d.isBare() && !d.isRewrite() && !n.isNew
-	hasLatePages := d.mapped && slices.ContainsFunc(d.handles, func(id uint64) bool { return f.handles[id].outlivedLock })
+	hasLatePages := d.mapped && len(d.holders) == 0 && slices.ContainsFunc(d.handles, func(id uint64) bool { return f.handles[id].outlivedLock })
 	return isEdit && !d.locked && (n.isLate || hasLatePages)
 }
 
