@@ -581,31 +581,46 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 ### Reviews, tests and costs
 
 - [A heap that seemed to grow with the number of jobs](a-heap-that-seemed-to-grow-with-jobs.md)
+- [One list of promises](one-list-of-promises.md)
+- [A review of the tests that changed after 764f3a3, and of open bugs](reviewing-the-tests-that-changed-after-764f3a3.md)
 - [A review of changed tests, and of bugs said to have no fix](reviewing-the-tests-that-changed-after-c5aac43.md)
 - [What the fixes after c5aac43 cost](what-the-fixes-after-c5aac43-cost.md)
 
 ### Bugs that are open, wholly or in part
 
-- [A claim refuses the present root key](a-claim-refused-the-present-root-key.md)
-- [A job's folder keeps its token](a-jobs-folder-keeps-its-token.md)
-- [A lost lock drops a bystander's writes](a-lost-lock-drops-a-bystanders-writes.md)
+- [Servers and two users can backdate a horizon for a device that has done no recent work](a-backdated-horizon.md)
+- [A failed attempt to add a reader left his key in use](a-failed-attempt-left-a-key-in-use.md)
 - [A new device cannot claim office after a restore](a-new-device-cannot-claim-after-a-restore.md)
+- [A purge left refused saves, and was undone by a restore](a-purge-left-refused-saves.md)
+- [A quota does not bound the disks](a-quota-does-not-bound-the-disks.md)
+- [A rebuild with no voter can lack small files](a-rebuild-with-no-voter-can-lack-small-files.md)
+- [A receipt stood for an object that was not there](a-receipt-stood-for-an-object-that-was-not-there.md)
 - [A removed node's key can raise lasting alarms](a-removed-nodes-key-raises-alarms.md)
-- [A delete that a gateway repeats can remove a live block](a-repeated-delete-removes-a-live-block.md)
-- [A second restore can reuse the cluster's id](a-second-restore-reuses-an-id.md)
+- [A delete that a gateway repeated removed a live block](a-repeated-delete-removes-a-live-block.md)
+- [A restored copy swept an idle cluster's bucket](a-restored-copy-swept-an-idle-clusters-bucket.md)
 - [A large pool that starts slowly is refused](a-slowly-starting-pool-is-refused.md)
-- [A watch keeps its home from being mounted](a-watch-keeps-its-home-from-being-mounted.md)
-- [An unattended job's note need not prove its fork](an-unattended-jobs-note.md)
+- [An amendment that all nodes lose](an-amendment-that-all-nodes-lose.md)
+- [An unattended job can succeed on a branch that is thrown away](an-unattended-job-can-be-discarded.md)
+- [An unattended job's note, or a copied home's, did not prove its fork](an-unattended-jobs-note.md)
 - [The manual put `cache serve` on a fixed port](cache-serve-on-a-fixed-port.md)
+- [Correcting a prefix lost its blocks](correcting-a-prefix-lost-its-blocks.md)
 - [Dead devices' pins pile up](dead-devices-pins-pile-up.md)
 - [Deleted tests and their successors](deleted-tests-and-their-successors.md)
 - [A lock on a directory excludes no other machine](directory-locks-reach-no-mount.md)
+- [`..` and `getcwd` do not follow another machine's rename](dot-dot-reaches-no-mount.md)
+- [Four flooders meet only the ration](four-flooders-meet-only-the-ration.md)
 - [Lost cold history spoils earlier states](lost-cold-history-spoils-earlier-states.md)
+- [Nobody gets past the loss of a backup's last epochs](nobody-gets-past-a-backups-last-epochs.md)
 - [Resume without vouches stops at lost history](resume-without-vouches-stops-at-lost-history.md)
+- [A rewrite fails for a stranger's lock](rewrite-fails-for-a-strangers-lock.md)
+- [`--save-again` left a name empty that both histories had filled](save-again-left-a-cleared-name-empty.md)
 - [Any signal failed a call from outside the mount's PID namespace](signals-of-callers-out-of-sight.md)
+- [The model of contents was relaxed](the-model-of-contents-was-relaxed.md)
 - [Two demands on open files are open again](two-demands-on-open-files-are-open-again.md)
-- [Two lines of root keys cannot be joined](two-lines-of-root-keys-cannot-be-joined.md)
 - [Two old disks outvoted a silent voter](two-old-disks-outvoted-a-silent-voter.md)
+- [Two zones cannot protect a save](two-zones-cannot-protect-a-save.md)
+- [An unsaved rewrite hid another machine's saves](unsaved-rewrite-hides-anothers-append.md)
+- [Unsaved work lay in the home in the clear](unsaved-work-lay-in-the-clear.md)
 
 ### Bugs that are fixed
 
@@ -614,53 +629,79 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A block in chunks counted as altered](a-block-in-chunks-counted-as-altered.md)
 - [A cache saved under a lost lock](a-cache-saved-under-a-lost-lock.md)
 - [A later call overtook an interrupted removal](a-call-overtook-an-interrupted-one.md)
+- [`root claim` told a new home that it had been copied](a-claim-called-a-new-home-copied.md)
+- [A claim refused the present root key](a-claim-refused-the-present-root-key.md)
+- [A clock that was seconds fast swept live blocks](a-clock-seconds-fast-swept-live-blocks.md)
 - [A close waited for as long as the home was full](a-close-waited-for-room-in-the-home.md)
 - [A restart of the mount uncovered a private file in silence](a-cover-ended-with-its-mount.md)
+- [One damaged file of a backup's ledger stopped the whole restore](a-damaged-file-kept-a-ledger-from-opening.md)
+- [A dead node's blocks got no new copy while S3 was down](a-dead-nodes-blocks-waited-for-s3.md)
 - [A deferred append was not saved after another machine had appended](a-deferred-append-was-overtaken.md)
 - [Racing renames failed calls on a lone write-back mount](a-deferred-file-had-two-nodes.md)
+- [A deferred name moved its directory's times twice](a-deferred-name-moved-its-directorys-times-twice.md)
 - [A deferred removal overtook a lost copy](a-deferred-removal-overtook-a-lost-copy.md)
 - [A descriptor went on showing a deferred save that was refused](a-descriptor-showed-a-refused-deferred-save.md)
 - [A disk without membership was ready too soon](a-disk-without-membership-was-ready-too-soon.md)
+- [A distant waiter never got a busy lock](a-distant-waiter-never-got-a-busy-lock.md)
 - [A draining leader ordered nothing](a-draining-leader-ordered-nothing.md)
 - [A dry run promised a refused deletion](a-dry-run-promised-a-refused-deletion.md)
-- [A failed attempt to add a reader left his key in use](a-failed-attempt-left-a-key-in-use.md)
 - [A former reader kept his lock for ever](a-former-reader-kept-his-lock.md)
 - [A full disk kept other nodes from draining](a-full-disk-kept-other-nodes-from-draining.md)
+- [A full disk under the key went unreported](a-full-disk-under-the-key-went-unreported.md)
 - [A healthy node said "no space left"](a-healthy-node-said-no-space-left.md)
+- [A holder's `fsync` succeeded as it dropped its worker's writes](a-holder-missed-its-workers-dropped-writes.md)
 - [A lock's holder outlived its mount](a-holder-outlived-its-mount.md)
+- [A holder's own mapped write was dropped as late](a-holders-mapped-write-was-dropped-as-late.md)
 - [A hung disk left blocks short of copies](a-hung-disk-left-blocks-short-of-copies.md)
+- [A job's folder kept its token](a-jobs-folder-keeps-its-token.md)
 - [A killed backup spoilt the last good one](a-killed-backup-spoilt-the-last-good-one.md)
 - [A large layer had to fit in one batch](a-large-layer-had-to-fit-in-one-batch.md)
 - [A late rename replaced a newer save](a-late-rename-replaced-a-newer-save.md)
 - [A lease answered before an update was settled](a-lease-answered-before-an-update-was-settled.md)
+- [The modes for builds gave `ESTALE` below a directory with its own readers](a-leased-directory-had-no-zone.md)
 - [A long read never learnt of new nodes](a-long-read-never-learnt-of-new-nodes.md)
+- [A look at a job's folder without its token lost its deferred files](a-look-without-the-token-drops-a-jobs-deferred-files.md)
 - [A loss of deferred changes was forgotten after a kill](a-loss-ended-with-its-mount.md)
+- [A lost lock dropped a bystander's writes](a-lost-lock-drops-a-bystanders-writes.md)
 - [A mistyped move locked everybody out](a-mistyped-move-locked-everybody-out.md)
+- [A move was applied, and reported as failed](a-move-was-applied-and-reported-as-failed.md)
 - [A narrow lifecycle rule hid a growing bucket](a-narrow-lifecycle-rule-hid-a-growing-bucket.md)
 - [An open new file vanished when another machine moved its directory](a-new-file-vanished-from-a-moved-directory.md)
 - [A newer root key opened no directory](a-newer-root-key-opened-no-directory.md)
 - [A node ignored `MemoryHigh=`](a-node-ignored-memory-high.md)
+- [A node that filled its disk while catching up did not say that the history had no room](a-node-that-filled-its-disk-catching-up-did-not-say-so.md)
 - [A node that missed a move never caught up](a-node-that-missed-a-move-never-caught-up.md)
+- [A note showed the fork only to the first job that was compared](a-note-shows-the-fork-only-to-the-first-job-compared.md)
 - [A panic in a request was answered with EIO, and left no trace](a-panic-was-answered-with-eio.md)
 - [A protection hid its neighbours](a-protection-hid-its-neighbours.md)
 - [A purge and missing indexes](a-purge-and-missing-indexes.md)
 - [A purge missed versions, or gave up](a-purge-missed-versions.md)
 - [A purge raced with saves](a-purge-raced-with-saves.md)
 - [A read of a purged file hung](a-read-of-a-purged-file-hung.md)
+- [A rebuild refused a node that its own ledger did not list](a-rebuild-refused-an-unlisted-node.md)
 - [A recovery key had no passphrase](a-recovery-key-had-no-passphrase.md)
 - [A refused claim spoilt its home](a-refused-claim-spoilt-its-home.md)
 - [A removed file gave ESTALE once its directory was private](a-removal-was-not-found-under-new-keys.md)
 - [After a kill, write-back guessed whether its last batch had applied](a-replay-guessed-whether-a-batch-applied.md)
+- [A restarted listener forgot a fork](a-restarted-listener-forgot-a-fork.md)
 - [A restore filled a small disk](a-restore-filled-a-small-disk.md)
+- [A restore took away what it could not bring back](a-restore-took-what-it-could-not-bring-back.md)
 - [A rotten epoch stopped a restore](a-rotten-epoch-stopped-a-restore.md)
 - [A scratch rule made a linked file unwritable](a-scratch-rule-made-a-linked-file-unwritable.md)
+- [A second restore reused the cluster's id](a-second-restore-reuses-an-id.md)
+- [Whoever was shut out of a directory lost its snapshots](a-shut-out-reader-lost-his-snapshots.md)
+- [A snapshot was removed after its lock was lost](a-snapshot-went-after-its-lock-was-lost.md)
 - [A stale view chose the file that was changed or locked](a-stale-view-chose-files.md)
+- [A sync deleted before it found that a directory could not go](a-sync-deleted-before-it-met-an-excluded-file.md)
 - [A timed-out wait counted as an answer](a-timed-out-wait-counted-as-an-answer.md)
 - [A transfer deleted before it had copied](a-transfer-deleted-before-it-had-copied.md)
 - [A transfer overwrote a newer file](a-transfer-overwrote-a-newer-file.md)
 - [A versioned bucket kept purged blocks](a-versioned-bucket-kept-purged-blocks.md)
 - [A voter with another history was elected](a-voter-with-another-history-was-elected.md)
+- [A `watch` that had given way to a mount asked for its passphrase again](a-watch-asked-for-its-passphrase-again.md)
+- [A watch kept its home from being mounted](a-watch-keeps-its-home-from-being-mounted.md)
 - [A zone got two of four votes](a-zone-got-two-of-four-votes.md)
+- [A zone kept a quorum of its own](a-zone-kept-a-quorum-of-its-own.md)
 - [A zone on old disks served its old history](a-zone-on-old-disks-served-its-old-history.md)
 - [An earlier refusal went unsaid](an-earlier-refusal-went-unsaid.md)
 - [A home of 0cdb90b was called damaged](an-early-home-was-called-damaged.md)
@@ -669,6 +710,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [An ended token looked like an outage](an-ended-token-looked-like-an-outage.md)
 - [An expired vouch hung every start](an-expired-vouch-hung-every-start.md)
 - [An idle mount lost its cluster](an-idle-mount-lost-its-cluster.md)
+- [An old disk became ready too soon](an-old-disk-became-ready-too-soon.md)
 - [Another machine's append landed inside one writev](anothers-append-lands-inside-one-writev.md)
 - [An append after fallocate erased another machine's](append-after-fallocate-erases-anothers-append.md)
 - [An append's timer saved half a rewrite](appends-timer-saves-half-a-rewrite.md)
@@ -681,18 +723,24 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A directory's rename published a dropped file](directory-rename-publishes-a-dropped-file.md)
 - [Draining a lost zone ended the protection of zones](draining-a-lost-zone.md)
 - [Du merged two names](du-merged-two-names.md)
+- [An edit failed for a stranger's unlock](edit-fails-for-a-strangers-unlock.md)
 - [An edit was laid over an unrelated rewrite](edit-is-laid-over-an-unrelated-rewrite.md)
 - [Ended tokens kept a user from making any](ended-tokens-keep-a-user-from-making-any.md)
+- [Failed reads and a failed fstat ended a node](failed-reads-ended-a-node.md)
+- [A fast clock hid tokens that still worked](fast-clock-hides-working-tokens.md)
 - [An fchmod created a dropped file, empty](fchmod-creates-a-dropped-file-empty.md)
 - [A follower read an append that was refused](follower-reads-an-append-that-was-refused.md)
 - [Founders on empty disks began a second history](founders-on-empty-disks-began-a-second-history.md)
 - [An ftruncate zeroed another machine's append](ftruncate-zeroes-anothers-append.md)
+- [`get --delete` removed a file that was saved during the transfer](get-deleted-a-file-that-was-saved-meanwhile.md)
 - [Get left a directory read-only](get-left-a-directory-read-only.md)
+- [`get -r` named a purged file by its last name alone](get-named-a-purged-file-without-its-path.md)
 - [Get took a file for a FIFO](get-took-a-file-for-a-fifo.md)
 - [Get worked in another directory](get-worked-in-another-directory.md)
 - [A forked `go build` under a countersigned token succeeded, and so did its retry](go-build-succeeds-on-a-fork-under-a-countersigned-token.md)
 - [`cache go` published a damaged output](go-cache-publishes-a-damaged-output.md)
 - [Guessing why a block is absent](guessing-why-a-block-is-absent.md)
+- [A holder did not see its own write](holder-does-not-see-its-own-write.md)
 - [A job that came back never learned of its applied save](job-back-from-an-outage-blames-a-node-for-its-applied-save.md)
 - [A job could not wait for a lock](job-cannot-wait-for-a-lock.md)
 - [A job lost all its directories with its token's first](job-loses-all-directories-with-its-tokens-first.md)
@@ -700,16 +748,22 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A job read files that were removed before its token was made](job-reads-a-file-that-was-removed-before-its-token.md)
 - [A job removed one of its token's directories](job-removes-one-of-its-tokens-directories.md)
 - [Jobs worked where their token's maker no longer could](job-works-where-its-maker-is-shut-out.md)
+- [A job's forbidden write to a linked file failed only at `close`](jobs-forbidden-write-to-a-linked-file-opens.md)
 - [Tokens got no new keys after an interrupted change, or once their maker read again](jobs-get-no-keys-after-an-interrupted-revocation.md)
 - [A job's `log` failed once its directory had got its readers again](jobs-log-fails-once-its-directory-got-its-readers-again.md)
 - [A job's `restore` erased its directory's extended attributes](jobs-restore-erases-its-directorys-attributes.md)
 - [A job's mount with `--stale` or `--at` was refused its own directory](jobs-stale-mount-is-refused-its-own-directory.md)
 - [A job's `watch` printed `/?/?/name`, or ended at a rename](jobs-watch-cannot-spell-its-own-directory.md)
+- [`join` gave a running mount no new servers](join-gave-a-running-mount-no-new-servers.md)
 - [A late close moved a file's times backwards](late-close-moves-times-backwards.md)
+- [A late close undid a chmod on its own mount](late-close-undoes-a-chmod-on-its-own-mount.md)
 - [A late truncation erased an append that followed another](late-truncation-erases-an-append-that-followed-another.md)
 - [After a `resume`, listeners missed forked jobs](listener-misses-jobs-that-are-kept-before-a-resume.md)
+- [A locked edit landed in another version than it had read](locked-edit-lands-in-another-version-than-it-read.md)
 - [A log at its quota could not be rotated](log-at-its-quota-cannot-be-rotated.md)
 - [`log` of a job's file said TAMPERING once its save was cold](log-of-a-jobs-file-in-cold-history-says-tampering.md)
+- [A reader of a log missed its truncation](log-reader-that-rereads-never-sees-a-truncation.md)
+- [Lost history hid which files were lost](lost-history-hid-which-files-were-lost.md)
 - [Lost history stopped saving again](lost-history-stopped-saving-again.md)
 - [A mapped write under a lost lock failed no call](mapped-write-under-a-lost-lock-fails-no-call.md)
 - [Mapped writes after close were dropped](mapped-writes-after-close-are-dropped.md)
@@ -718,17 +772,24 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [One conflict in a replay dropped other directories' changes](one-conflict-dropped-other-directories.md)
 - [One entry ended a transfer](one-entry-ended-a-transfer.md)
 - [One entry stopped a whole restore](one-entry-stopped-a-restore.md)
+- [One slow clock let an expired token write](one-slow-clock-lets-an-expired-token-write.md)
+- [One subdirectory refused a whole restore](one-subdirectory-refused-a-whole-restore.md)
 - [Only its maker's client held a token to a year](only-its-maker-held-a-token-to-a-year.md)
 - [One refused upload evicted a whole cache](other-files-empty-the-build-cache.md)
 - [An overload with short deadlines confirmed no save](overload-with-short-deadlines-confirms-no-save.md)
 - [A presized rewrite was mixed with another version](presized-rewrite-is-mixed-with-anothers-version.md)
 - [Put deleted the original of a lost copy](put-deleted-the-original-of-a-lost-copy.md)
+- [`put -r` gave a colleague's file a directory's mode](put-gave-a-file-a-directorys-mode.md)
+- [`put --delete` removed a colleague's new file in a directory that the source lacked](put-listed-an-extra-directory-too-late.md)
+- [`put -r --delete SRC ..` emptied the file system](put-took-dot-dot-for-the-root.md)
+- [`put --update` put a symlink or a directory over a file that was saved meanwhile](put-update-guarded-only-files.md)
 - [A read of a shortened file failed while servers paused](read-of-a-shortened-file-fails-while-servers-pause.md)
 - [A reader beside a logger got two versions](reader-beside-a-logger-gets-two-versions.md)
 - [A reader beside an editor got two versions](reader-beside-an-editor-gets-two-versions.md)
 - [A reader got EIO when an appended log was rewritten](reader-gets-eio-when-an-appended-log-is-rewritten.md)
 - [A reader got zeros when an appended log was rewritten](reader-gets-zeros-when-an-appended-log-is-rewritten.md)
 - [A reader got zeros while a log was truncated](reader-gets-zeros-while-a-log-is-truncated.md)
+- [A reader of a shrinking log got EIO](reader-of-a-shrinking-log-gets-eio.md)
 - [Recover accepted an open directory](recover-accepted-an-open-directory.md)
 - [A refused new file replaced a later save](refused-new-file-replaces-a-later-save.md)
 - [`rekey` ended a token with over 48 zones](rekey-ends-a-token-with-many-private-directories.md)
@@ -745,7 +806,10 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Resume made a rule too long](resume-made-a-rule-too-long.md)
 - [Resume waited for nodes that a rebuild had left out](resume-waited-for-nodes-that-a-rebuild-had-left-out.md)
 - [A rewrite beside an append failed with ESTALE](rewrite-beside-an-append-fails-with-estale.md)
+- [A rewrite vanished for another machine's edit of one byte](rewrite-vanishes-for-anothers-one-byte-edit.md)
 - [A rewrite with O_APPEND published an empty file](rewrite-with-o-append-publishes-an-empty-file.md)
+- [`--save-again` put every rewrite beside its file](save-again-put-every-rewrite-beside-its-file.md)
+- [`--save-again` would not rename a directory that held its own `.cut-off` copy](save-again-was-blocked-by-its-own-copies.md)
 - [Saving again brought back a purged secret](saving-again-brought-back-a-purged-secret.md)
 - [Saving again emptied a file](saving-again-emptied-a-file.md)
 - [Saving again left a closed directory open](saving-again-left-a-closed-directory-open.md)
@@ -759,11 +823,14 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Stat hid the special bits](stat-hid-the-special-bits.md)
 - [A preallocated write erased an append](stat-lets-a-preallocated-write-erase-an-append.md)
 - [Status counted a voter that could not write](status-counted-a-voter-that-could-not-write.md)
+- [A sync of a file skipped its unsaved writes](sync-of-a-file-skips-its-eclipsed-writes.md)
+- [The guard of renames refused other calls](the-guard-of-renames-refused-other-calls.md)
 - [The mount's unit detached a live mount](the-mounts-unit-detached-a-live-mount.md)
 - [The past was lost with a protection](the-past-was-lost-with-a-protection.md)
 - [A token for one directory held the keys of the whole tree](token-opened-the-whole-tree.md)
 - [`--ttl 90m` was refused](token-refuses-the-ttl-that-it-suggests.md)
 - [A truncation by path undid locked writes](truncate-by-path-undoes-locked-writes.md)
+- [Two lines of root keys could not be joined](two-lines-of-root-keys-cannot-be-joined.md)
 - [Two machines both won one rename](two-machines-won-one-rename.md)
 - [Two rebuilds both served after they met](two-rebuilds-both-served-after-they-met.md)
 - [Two rewrites ended up joined](two-rewrites-end-up-joined.md)
@@ -774,5 +841,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A watch missed a write through a link into a new directory](watch-misses-a-linked-write-in-a-new-directory.md)
 - [A watch missed all that happened while a parent was moved aside](watch-misses-all-while-a-parent-is-moved-aside.md)
 - [A watch reported one mkdir twice](watch-reports-one-mkdir-twice.md)
+- [A write hung beside another namespace's /proc](write-hangs-if-the-mount-has-another-namespaces-proc.md)
 - [A write with RWF_NOAPPEND landed elsewhere](write-with-noappend-lands-elsewhere.md)
 - [A truncation that had yielded came back](yielded-truncation-returns-and-zeroes-the-file.md)
+- [Zones were called safe though only one had S3](zones-were-called-safe-though-one-had-s3.md)
