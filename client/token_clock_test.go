@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
@@ -26,4 +27,15 @@ func TestANodeWithASlowClockEndsATokenWithTheOthers(t *testing.T) {
 	cluster.SetNodeClock(0, 2*time.Hour)
 	cluster.SetNodeClock(1, 2*time.Hour)
 	bob.job(token).isRefused("the token has expired")
+}
+
+func TestASlowClockProlongsNoTokenWhileANodeIsDown(t *testing.T) {
+	openbug.Expect(t)
+	cluster, _, bob, token := startForJobs(t, 3)
+	cluster.Stop(1)
+	cluster.SetNodeClock(0, 2*time.Hour)
+	job := bob.job(token)
+	if _, err := job.WriteFile(job.ctx, "/build/out/late", nil); err == nil {
+		openbug.Shown(t, "a job has saved a file after its token's time was up")
+	}
 }

@@ -611,6 +611,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Four flooders meet only the ration](four-flooders-meet-only-the-ration.md)
 - [Lost cold history spoils earlier states](lost-cold-history-spoils-earlier-states.md)
 - [Nobody gets past the loss of a backup's last epochs](nobody-gets-past-a-backups-last-epochs.md)
+- [One slow clock let an expired token write](one-slow-clock-lets-an-expired-token-write.md)
 - [Resume without vouches stops at lost history](resume-without-vouches-stops-at-lost-history.md)
 - [A rewrite fails for a stranger's lock](rewrite-fails-for-a-strangers-lock.md)
 - [`--save-again` left a name empty that both histories had filled](save-again-left-a-cleared-name-empty.md)
@@ -772,7 +773,6 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [One conflict in a replay dropped other directories' changes](one-conflict-dropped-other-directories.md)
 - [One entry ended a transfer](one-entry-ended-a-transfer.md)
 - [One entry stopped a whole restore](one-entry-stopped-a-restore.md)
-- [One slow clock let an expired token write](one-slow-clock-lets-an-expired-token-write.md)
 - [One subdirectory refused a whole restore](one-subdirectory-refused-a-whole-restore.md)
 - [Only its maker's client held a token to a year](only-its-maker-held-a-token-to-a-year.md)
 - [One refused upload evicted a whole cache](other-files-empty-the-build-cache.md)
