@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -91,9 +90,8 @@ func (f *fileSystem) dropHolding(l *fileLock) {
 
 // earlierLocks are the locks of mounts that have ended, until their holders are known to have let go.
 type earlierLocks struct {
-	mu       sync.Mutex
-	firstMet time.Time // by a change
-	left     []*holding
+	mu   sync.Mutex
+	left []*holding
 }
 
 // loadEarlierLocks is called by the process that holds the home.
@@ -167,28 +165,6 @@ func (e *earlierLocks) check() error {
 		return fmt.Errorf("%w: nothing is saved until %s is released by closing that file", client.ErrLockLost, held[0])
 	}
 	return nil
-}
-
-// await holds up a thread's change while others have such locks, as bystander.go does for this mount's own.
-func (e *earlierLocks) await(ctx context.Context, thread kernel.Thread) error {
-	const poll = 50 * time.Millisecond
-	for e.check() != nil && e.mayWait(thread.Lineage()) {
-		if err := pause(ctx, poll); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// mayWait reports whether a process with some ancestors is a stranger to all holders, and the grace is not over.
-func (e *earlierLocks) mayWait(lineage []uint32) bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.firstMet.IsZero() {
-		e.firstMet = time.Now()
-	}
-	isKin := func(h *holding) bool { return slices.Contains(lineage, h.holder) }
-	return !slices.ContainsFunc(e.left, isKin) && time.Since(e.firstMet) < earlierLockGrace
 }
 
 // EarlierLocks describes the locks of a home's earlier mounts whose holders have yet to let go.

@@ -25,7 +25,8 @@ func newLone(t *testing.T) *lone {
 	c.settle(c.nodes...)
 	leader := c.leader()
 	n := c.except(leader)[0]
-	c.kill(c.except(n)...)
+	c.kill(c.except(leader, n)...) // first, or they could elect it, and its own entry would take the place of next
+	c.kill(leader)
 	c.eventually("it misses the leader", func() bool { return !n.status().HasLeader })
 	c.isolate(n)
 	l := &lone{Log: n.log.Load(), node: n}
