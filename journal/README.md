@@ -590,6 +590,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 
 - [Servers and two users can backdate a horizon for a device that has done no recent work](a-backdated-horizon.md)
 - [A failed attempt to add a reader left his key in use](a-failed-attempt-left-a-key-in-use.md)
+- [A holder's own mapped write was dropped as late](a-holders-mapped-write-was-dropped-as-late.md)
+- [A lost lock dropped a bystander's writes](a-lost-lock-drops-a-bystanders-writes.md)
 - [A new device cannot claim office after a restore](a-new-device-cannot-claim-after-a-restore.md)
 - [A purge left refused saves, and was undone by a restore](a-purge-left-refused-saves.md)
 - [A quota does not bound the disks](a-quota-does-not-bound-the-disks.md)
@@ -652,7 +654,6 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A healthy node said "no space left"](a-healthy-node-said-no-space-left.md)
 - [A holder's `fsync` succeeded as it dropped its worker's writes](a-holder-missed-its-workers-dropped-writes.md)
 - [A lock's holder outlived its mount](a-holder-outlived-its-mount.md)
-- [A holder's own mapped write was dropped as late](a-holders-mapped-write-was-dropped-as-late.md)
 - [A hung disk left blocks short of copies](a-hung-disk-left-blocks-short-of-copies.md)
 - [A job's folder kept its token](a-jobs-folder-keeps-its-token.md)
 - [A killed backup spoilt the last good one](a-killed-backup-spoilt-the-last-good-one.md)
@@ -663,7 +664,6 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A long read never learnt of new nodes](a-long-read-never-learnt-of-new-nodes.md)
 - [A look at a job's folder without its token lost its deferred files](a-look-without-the-token-drops-a-jobs-deferred-files.md)
 - [A loss of deferred changes was forgotten after a kill](a-loss-ended-with-its-mount.md)
-- [A lost lock dropped a bystander's writes](a-lost-lock-drops-a-bystanders-writes.md)
 - [A mistyped move locked everybody out](a-mistyped-move-locked-everybody-out.md)
 - [A move was applied, and reported as failed](a-move-was-applied-and-reported-as-failed.md)
 - [A narrow lifecycle rule hid a growing bucket](a-narrow-lifecycle-rule-hid-a-growing-bucket.md)

@@ -15,3 +15,4 @@ Date: 2027-01-09. Status: fixed.
 
 It failed once more, at 64c7125, after 117 s, with "another machine has saved the file first". That commit could give a file a second inode, which is cause 4 again and has been undone.
 But that is a guess: 75 minutes of runs with the second inode did not repeat it, nor did 20 at 764f3a3.
+It also failed in one of five runs at de604fa, with no second inode. Both commits [took a shell's text for a rewrite](rewrite-fails-for-a-strangers-lock.md), which is undone too. The cause is not proved.

@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** A stranger's draft no longer named the mount's locks, so their holders were not told.
 
-**Fix.** A draft that is dropped for a lost lock is reported to all that are held.
+**Fix.** That fix [is undone](a-lost-lock-drops-a-bystanders-writes.md).
 
 **Test.** `holders-fsync-succeeds-as-it-drops-its-workers-writes`.

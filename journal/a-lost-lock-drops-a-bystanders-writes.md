@@ -1,6 +1,6 @@
 # A lost lock dropped a bystander's writes
 
-Date: 2027-01-09. Status: fixed, unless the holder keeps its lost lock for over ten seconds.
+Date: 2027-01-09. Status: open. A fix was built, and undone.
 
 **How it showed.** An independent reading of the documents listed it. When one program lost a lock, other programs on its mount got `EIO`, and their unsaved writes were dropped.
 The mounts' recorder had come to excuse that. It now counts those calls under a rule of their own: 52 of 16,013 with seed 5301, before the fix.
@@ -13,9 +13,9 @@ That worker sends the mount just the requests that a stranger would, and has the
 | Take back a lock that nobody else has held | Gains nothing. A lock that has only lapsed is renewed already, and is lost only to another taker. |
 | Take it back if the taker changed nothing | Not built. The taker may have read half of the holder's work, and two holders have then overlapped. |
 | Save a stranger's file at once, on condition of its version | Not built. A worker would go on with a transaction in files that the next holder has not reached yet. |
-| **Have the stranger's call wait until the holder lets go** | Chosen. |
+| **Have the stranger's call wait until the holder lets go** | Built, and undone. It is in 772974d. |
 
-**Fix.** A holder that lets go while a call is pending cannot have relied on that call: on a local disk too it could have come after the unlock. So such a call waits, and is then repeated.
+**The attempt.** A holder that lets go while a call is pending cannot have relied on that call: on a local disk too it could have come after the unlock. So such a call waits, and is then repeated.
 A holder that does wait for its worker never lets go. After ten seconds the call fails as before, and the draft is copied to `unsaved/`.
 The lock's own process, its descendants, and writers of the locked file fail at once. So do the pages of a mapping, for which no call may be waiting.
 
@@ -28,15 +28,14 @@ and asked again for 10.2 s before it let go. A holder that asks is not waiting f
 With seed 5321, 12 calls failed as a pause of the mount and faults of its nodes used up those seconds. A stall of either now starts them anew too. That has no test of its own.
 With seed 5331, at a load of 300, a holder still kept its lock for too long, and 18 calls failed. That was not traced.
 A write that was repeated after its wait did not count as late, and replaced the next holder's rewrite. It counts now (`write-that-outwaits-a-lost-lock-undoes-the-next-holder`).
-With seed 52012, 65 calls failed for the lock of a mount that had been killed. Strangers now wait 15 s for those too (`bystander-outwaits-an-earlier-mounts-lock`).
+With seed 52012, 65 calls failed for the lock of a mount that had been killed. Strangers now wait 15 s for those too.
 
 An independent test of this fix found that a holder which had forked into the background passed for a stranger: its append under a lost lock was saved, and its save under a good one was replaced.
 A process that has the lock's descriptor now counts as its holder (`daemons-append-under-a-lost-lock-is-saved`, `daemons-save-under-its-lock-is-replaced`).
 
-**Cost.** An unrelated worker hears of the loss ten seconds later. So does a stranger, if its waiting call holds something that the holder needs, such as the kernel's lock on a directory or a log.
-A stranger's `msync` can still fail. While a lock is held, an outage holds up strangers' writes for ten seconds in each minute.
+**Why it was undone.** Three independent tests in a row broke it, each after the last one's finds were mended. The third found that a holder's background job, which has neither its ancestry nor its descriptor, passed for a stranger.
+Its append under a lost lock was saved after the next holder's, and every call succeeded. The attempt must decide whose draft outlasts a lost lock, and FUSE does not say. An `EIO` with a copy in `unsaved/` is the lesser harm.
+Even with it, two of the recorder's three last runs failed bystanders.
 
-**Why the rest stays.** Waiting for ever would hang every holder that has a worker, with no error to anybody (`lost-lock-that-is-kept-fails-a-bystander` is expected to fail). Commands such as `put` do not wait.
-
-**Tests.** `lost-lock-fails-a-bystanders-close`, `TestAStrangersCallsWaitForALostLockToBeReleased` and `TestAnUnrelatedWorkersWritesUnderALostLockAreNotSaved`, `waiting-bystander-blocks-the-holder-and-loses-its-line`.
-`TestAStrangerSavesNothingUntilALostLockIsReleased` is unchanged, and demands the failure after the wait.
+**Tests.** `lost-lock-fails-a-bystanders-close` is expected to fail. Another attempt must pass the scenarios above, `orphaned-jobs-append-under-a-lost-lock-is-saved`, `waiting-bystander-blocks-the-holder-and-loses-its-line`,
+`holders-fsync-succeeds-as-it-drops-its-workers-writes` and `TestAnUnrelatedWorkersWritesUnderALostLockAreNotSaved`.

@@ -1,12 +1,12 @@
 # A rewrite fails for a stranger's lock
 
-Date: 2027-01-09. Status: open for locks, where an attempt was undone. Fixed for leases and shells.
+Date: 2027-01-09. Status: open for locks and shells, where attempts were undone. Fixed for leases.
 
 **How it showed.** Both recorders of mounts break their rule "patience". Of two rewrites that overlap, the later `close` fails with `EIO`, though neither program has a lock.
 
 | cause | state |
 | --- | --- |
-| A shell's `> file` saves the empty file before it writes. Its text then counted as a write at the end, which may be an append, and so replaces nothing. | Fixed. A write at the start of an empty file, through a descriptor that was opened with `O_TRUNC`, becomes a rewrite if it would otherwise fail. So is one with `RWF_APPEND` there. |
+| A shell's `> file` saves the empty file before it writes. Its text then counted as a write at the end, which may be an append, and so replaces nothing. | Open. |
 | A save under `--writeback`'s lease looked like one under a lock. | Fixed. From apply 7 on, a flag in the update says that its fences are only leases. Apply ignores it. |
 | A mount fences each update with all of its locks, and [a rewrite must not replace](an-overtaken-rewrite-fails.md) a holder's save. | Open. |
 
@@ -17,4 +17,6 @@ Before the part for lost locks, "patience" already went from 12 and 8 failed rew
 **How it failed.** It turned errors into silent losses, which an independent test found. A job that had inherited its lock counted as a stranger, and its save was replaced. And a rewrite lost to [an edit of one byte](rewrite-vanishes-for-anothers-one-byte-edit.md).
 The first can be patched, but a holder's unrelated worker cannot be told from a stranger, so its save would always be open to that. A review did not accept the weaker promise.
 
-**Tests.** `TestOfTwoShellsThatRewriteAFileTheLastToCloseWins`, `edit-fails-for-a-strangers-unlock` and `daemons-save-under-its-lock-is-replaced`. `rewrite-fails-for-a-strangers-lock` is expected to fail.
+Taking a shell's text for a rewrite, though its truncation is saved, was undone too. A log's first record looks the same, and replaced what another machine had synced (`rwf-append-to-an-emptied-log-replaces-anothers-record`).
+
+**Tests.** `edit-fails-for-a-strangers-unlock` and `daemons-save-under-its-lock-is-replaced`. `rewrite-fails-for-a-strangers-lock` and `TestOfTwoShellsThatRewriteAFileTheLastToCloseWins` are expected to fail.

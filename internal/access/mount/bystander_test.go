@@ -3,10 +3,8 @@
 package mount_test
 
 import (
-	"errors"
 	"os"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,39 +24,6 @@ func newBystanding(t *testing.T) bystanding {
 	run(t, s.b, `touch lock; for f in one two three four; do printf .... >$f; done`)
 	s.letGo = startJob(t, s.a, `exec 9<lock; flock 9; pause; flock -u 9`)
 	return s
-}
-
-func TestAStrangersCallsWaitForALostLockToBeReleased(t *testing.T) {
-	s := newBystanding(t)
-	log := open(t, s.a+"/one", os.O_WRONLY|os.O_APPEND)
-	edited := open(t, s.a+"/two", os.O_RDWR)
-	takeFromPaused(t, s.first, s.b+"/lock", func() {})
-	met := time.Now()
-	wantErr(t, os.Chmod(s.a+"/lock", 0o600), unix.EIO) // So the mount knows of its loss.
-
-	calls := []func() error{
-		func() error { _, err := log.WriteString("more"); return errors.Join(err, log.Sync()) },
-		func() error { _, err := edited.WriteString("ed"); return errors.Join(err, edited.Close()) },
-		func() error { return os.Mkdir(s.a+"/dir", 0o755) },
-	}
-	results := make(chan error, len(calls))
-	for _, call := range calls {
-		go func() { results <- call() }()
-	}
-	for range 3 {
-		wantFile(t, s.b+"/one", "....")
-		wantFile(t, s.b+"/two", "....")
-	}
-	check(t, s.letGo())
-	isLate := time.Since(met) >= 10*time.Second
-	failure := errors.Join(<-results, <-results, <-results)
-	if isLate {
-		t.Skip("this machine was too slow to release the lock while the calls waited")
-	}
-	check(t, failure)
-	wantFile(t, s.b+"/one", "....more")
-	wantFile(t, s.b+"/two", "ed..")
-	check(t, os.Remove(s.b+"/dir"))
 }
 
 // The holder waits for its worker's writes, and lets go before their files are closed.

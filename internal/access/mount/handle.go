@@ -31,8 +31,6 @@ type handle struct {
 	outlivedLock bool
 	// appends is set if it was opened for writing with O_APPEND.
 	appends bool
-	// rewrites is set if it was opened with O_TRUNC.
-	rewrites bool
 	// direct is set if it appends, or was opened only to write to content that is there. Such a handle bypasses
 	// the kernel's pages, as the kernel would cut a write at their borders, and cannot know where it will land.
 	// So does a reader of a log of this mount's: see journal/reader-of-a-shrinking-log-gets-eio.md.
@@ -47,8 +45,7 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h.reads = wanted(flags)&fuse.R_OK != 0
 	h.created = n.isNew && n.opens == 0
 	h.appends = h.writes && flags&syscall.O_APPEND != 0
-	h.rewrites = flags&syscall.O_TRUNC != 0
-	addsToContent := n.info.Size > 0 && !h.rewrites
+	addsToContent := n.info.Size > 0 && flags&syscall.O_TRUNC == 0
 	n.family.isLog = n.family.isLog || h.appends
 	readsLog := !h.writes && n.family.isLog && flags&openExec == 0 && f.conn.MapsDirectFiles()
 	h.direct = h.appends || h.writes && !h.reads && addsToContent || readsLog

@@ -62,14 +62,9 @@ type fileLock struct {
 	// dropped has the nodes whose writes under it were given up, until an unlock has reported that.
 	dropped []*node
 	// outdated is set once it is lost, and its node is known not to show the newest version.
-	outdated  bool
-	openers   []uint32 // the threads that have opened the handles through which it was taken
-	heirs     heirs
-	doubted   time.Time // when a write began to wait for its renewal
-	awaitedOn []*node   // once for each call that waits for its release
+	outdated bool
 	// showsWaitFor is the range that it shows other machines this mount to be waiting for, or nil: see waiters.go.
-	showsWaitFor          *client.Range
-	firstMet, lastRefused time.Time // see lostLockGrace
+	showsWaitFor *client.Range
 }
 
 // isExclusive reports whether some range of l is. The caller holds mu.
@@ -261,9 +256,6 @@ func (f *fileSystem) setLock(ctx context.Context, n *node, in *fuse.LkIn, waitin
 	for err == errLostEarly {
 		err = f.addRange(ctx, n, in, waiting)
 	}
-	if errors.Is(err, client.ErrLockLost) {
-		f.noteRefusal(in.Lk.Pid)
-	}
 	return err
 }
 
@@ -337,14 +329,7 @@ func (f *fileSystem) awaitEarlierUnlocks(ctx context.Context, n *node, in *fuse.
 // awaitUnlocks waits until no unlock of l is under way. The caller holds mu, which is
 // let go of meanwhile.
 func (f *fileSystem) awaitUnlocks(ctx context.Context, l *fileLock) error {
-	f.awaitLocks(ctx, func() bool { return l.unlocks == 0 })
-	return ctx.Err()
-}
-
-// awaitLocks waits for locks to be released until a condition holds, and reports whether it does.
-// The caller holds mu, which is let go of meanwhile.
-func (f *fileSystem) awaitLocks(ctx context.Context, holds func() bool) bool {
-	for !holds() && ctx.Err() == nil {
+	for l.unlocks > 0 && ctx.Err() == nil {
 		released := f.lockReleased
 		f.mu.Unlock()
 		select {
@@ -353,7 +338,7 @@ func (f *fileSystem) awaitLocks(ctx context.Context, holds func() bool) bool {
 		}
 		f.mu.Lock()
 	}
-	return holds()
+	return ctx.Err()
 }
 
 // identify sees to it that an open file has an entry, whose ID can name its locks.
@@ -612,7 +597,6 @@ func (f *fileSystem) take(ctx context.Context, l *fileLock, r client.Range, hand
 		stillHeld := local || len(uncovered(r, l.shared.Ranges())) == 0
 		if err == nil && stillHeld && !f.isBlocked(n, l, r) {
 			l.add(r, handle)
-			f.noteTakenThrough(l, f.handles[handle])
 			l.local = local
 			f.wakeLockWaiters() // A downgrade releases too.
 			return nil, nil
@@ -761,9 +745,6 @@ func (f *fileSystem) release(l *fileLock, ranges []client.Range) error {
 		for _, part := range given {
 			l.remove(part)
 		}
-	}
-	if l.lost() && len(l.ranges) == 0 {
-		f.lostReleased.Add(1)
 	}
 	l.unlocks--
 	f.forgetIfEmpty(l)

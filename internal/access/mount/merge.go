@@ -321,7 +321,6 @@ func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*d
 	rebased := d.blank(base)
 	rebased.authorship = d.authorship
 	rebased.positioned = d.positioned
-	rebased.followsCut = d.followsCut
 	if d.truncated {
 		rebased.truncate(d.cut)
 		rebased.resize(d.size)
@@ -437,11 +436,6 @@ func (d *draft) keepAppends(ctx context.Context, newer *client.File) (*draft, er
 // rebaseEnd keeps both a newer version and writes that may be appends, or fails.
 func (f *fileSystem) rebaseEnd(ctx context.Context, n *node, newer *client.File) (*draft, error) {
 	d := n.draft
-	if d.followsCut && d.kept == 0 && !d.locked && !f.isBehind(n) {
-		d.truncated = true
-		d.cut = cut{of: d.base.Info()}
-		return f.rebase(ctx, n, newer)
-	}
 	if d.locked || f.isBehind(n) {
 		free, err := isZero(ctx, newer, client.Extent{Start: d.kept, End: d.size})
 		if err != nil {

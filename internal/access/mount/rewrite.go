@@ -5,8 +5,6 @@ package mount
 import (
 	"context"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"forkguard.dev/forkguard/client"
 )
 
@@ -14,18 +12,6 @@ import (
 // not replace that version, and if they came last, they must not vanish. A write makes no round trip, so the mount can know
 // that it followed a save, but never that it preceded one. Where the order is not known, close fails.
 // See journal/an-overtaken-rewrite-fails.md.
-
-// continueRewrite comes before a write at an offset. A shell's `> file` has its truncation saved before
-// it writes, as it closes one descriptor. Its text is a rewrite all the same, should another machine save first. The caller holds n's lock.
-func (f *fileSystem) continueRewrite(n *node, in *fuse.WriteIn) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	fillsEmptyFile := n.draft == nil && n.info.Size == 0 && n.missed == 0 && in.Offset == 0
-	if fillsEmptyFile && f.handles[in.Fh].rewrites && len(n.dropped) == 0 && !f.isLocked(n) {
-		n.draft = f.newDraft(n)
-		n.draft.followsCut = true
-	}
-}
 
 // noteRewriting comes before a write, and records which saves a rewrite is known to follow. The caller holds n's lock.
 func (f *fileSystem) noteRewriting(n *node, by author) {

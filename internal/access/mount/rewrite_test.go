@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // beginRewrite opens and truncates a file on Alice's mount.
@@ -219,29 +220,19 @@ func TestAWriteThatALockOrdersLastIsNeverSuperseded(t *testing.T) {
 
 // A shell's `> file` closes one descriptor, which saves the empty file, and only then writes.
 func TestOfTwoShellsThatRewriteAFileTheLastToCloseWins(t *testing.T) {
-	for mode, options := range modes {
-		t.Run(mode, func(t *testing.T) {
-			a, b := twoMounts(t, options, mount.Options{})
-			redirect := func(name string) *os.File {
-				f := open(t, name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-				check(t, f.Sync())
-				return f
-			}
-			write(t, b+"/old", "old")
-			for _, name := range []string{"/old", "/new"} {
-				alice, bob := redirect(a+name), redirect(b+name)
-				writeAt(t, alice, "Alice", 0)
-				writeAt(t, bob, "Bob's text", 0)
-				check(t, bob.Close())
-				check(t, alice.Close())
-				check(t, fsync(a))
-				wantFile(t, b+name, "Alice")
-			}
-			alice := redirect(a + "/log")
-			writeAt(t, alice, "Alice;", 0)
-			check(t, appendTo(b+"/log", "Bob;"))
-			check(t, alice.Sync())
-			wantFile(t, b+"/log", "Alice;Bob;")
-		})
+	openbug.Expect(t)
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	redirect := func(name string) *os.File {
+		f := open(t, name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		check(t, f.Sync())
+		return f
 	}
+	alice, bob := redirect(a+"/file"), redirect(b+"/file")
+	writeAt(t, alice, "Alice", 0)
+	writeAt(t, bob, "Bob's text", 0)
+	check(t, bob.Close())
+	if err := alice.Close(); err != nil {
+		openbug.Shown(t, "the later close fails: %v", err)
+	}
+	wantFile(t, b+"/file", "Alice")
 }

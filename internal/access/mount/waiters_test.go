@@ -51,22 +51,3 @@ func TestAMountHoldsBackForAWaiterButNotForEver(t *testing.T) {
 		t.Errorf("it has taken the lock after %v", took)
 	}
 }
-
-func TestCallsKeepWaitingForAHolderThatAsksForItsLostLockAgain(t *testing.T) {
-	b := newLockBench(t)
-	handle := b.open()
-	b.check(b.lock(t.Context(), handle, 0))
-	l := b.fs.locks[keyFor(b.file, &fuse.LkIn{Owner: 1})]
-	l.forfeited.Store(true)
-	for age, wantWait := range map[time.Duration]bool{lostLockGrace: true, longestGrace: false} {
-		asked := time.Now()
-		l.firstMet = asked.Add(-age)
-		if b.lock(t.Context(), handle, 0) == nil {
-			t.Fatal("a lost lock was granted")
-		}
-		left := l.graceLeft()
-		if wantWait && left < lostLockGrace-time.Since(asked) || !wantWait && left > 0 {
-			t.Errorf("%v after the loss, calls wait for another %v", age, left)
-		}
-	}
-}

@@ -44,7 +44,7 @@ type authorship struct {
 	owners  []uint64    // their processes, as author has them
 	handles []uint64    // through which they have
 	givenUp []uint64    // the handles whose last close has failed to save it
-	fences  []*fileLock // the locks whose loss drops it: see bystander.go
+	fences  []*fileLock // the locks that the mount held meanwhile
 	holders []*fileLock // those of them whose own processes have changed it
 	// isDated is set if a program has chosen the file's mtime since the last write.
 	isDated bool
@@ -62,11 +62,6 @@ type authorship struct {
 // lostItsLock reports whether the draft can never be saved.
 func (a *authorship) lostItsLock() bool {
 	return a.doomed || slices.ContainsFunc(a.fences, (*fileLock).lost)
-}
-
-// isByBystanders reports whether none of the draft's writers is known to have worked under a lock.
-func (a *authorship) isByBystanders() bool {
-	return !a.locked && len(a.holders) == 0 && len(a.employers) == 0
 }
 
 // lineageOf returns a thread's process and its ancestors, which are read once for each draft.
@@ -96,6 +91,7 @@ func deleteItem[T comparable](list []T, item T) []T {
 func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d := n.draft
 	by := authorOf(ctx)
+	isFirst := len(d.threads) == 0
 	d.threads = appendNew(d.threads, by.thread)
 	d.owners = appendNew(d.owners, by.owner)
 	d.mapped = d.mapped || by.mapped
@@ -108,16 +104,14 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 		if !slices.Contains(d.holders, l) && (kernel.Thread(by.thread).IsIn(l.pid) || by.mapped && f.mayHaveMapped(l, n)) {
 			d.holders = append(d.holders, l)
 		}
-		isKin := slices.Contains(d.holders, l) || slices.Contains(d.employers, l)
-		if !isKin && !by.mapped && l.isKin(d.lineageOf(by.thread)) {
-			isKin = true
-			if l.isExclusive() {
-				d.employers = append(d.employers, l)
-			}
+		isKnown := by.mapped || slices.Contains(d.holders, l) || slices.Contains(d.employers, l)
+		if !isKnown && f.employs(l, func() []uint32 { return d.lineageOf(by.thread) }) {
+			d.employers = append(d.employers, l)
 		}
-		if isKin || l.key.file == n.lockedAs() || by.mapped && (!l.isCertain() || f.isMappedByKin(l, n, &d.authorship)) {
-			d.fences = appendNew(d.fences, l)
-		}
+		d.fences = appendNew(d.fences, l)
+	}
+	if isFirst && !by.mapped && len(d.holders)+len(d.employers) > 0 {
+		n.isLate = false // It begins under a later lock.
 	}
 	d.locked = d.locked || f.isLocked(n)
 	if d.locked || len(d.fences) > 0 {

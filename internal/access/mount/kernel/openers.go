@@ -90,13 +90,6 @@ func (o Opening) mayHaveReached(process uint32) bool {
 	return o.By == 0 || process == o.By || FindProcess(process).Started >= o.At
 }
 
-// MayPrecede reports false if a process is known to be older than the open. It goes by the age of the process's folder,
-// since FindProcess waits for an execve, which may be waiting for the mount to close a file.
-func (o Opening) MayPrecede(process uint32) bool {
-	info, err := os.Stat(fmt.Sprint("/proc/", process))
-	return err == nil && time.Since(info.ModTime()) < time.Duration(Uptime()-o.At)*tick+time.Second
-}
-
 // fits reports whether a descriptor's fdinfo has the open's rights.
 func (o Opening) fits(info []byte) bool {
 	var flags uint32
