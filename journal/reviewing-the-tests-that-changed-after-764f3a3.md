@@ -66,3 +66,26 @@ The verdicts come from reading, not from runs, and are of that commit. **Six tes
 - Two entries say "fixed", and leave a loss with no test that is expected to fail: [old disks just after a restore](two-old-disks-outvoted-a-silent-voter.md), and [a stopped original's bucket](a-restored-copy-swept-an-idle-clusters-bucket.md). Both could wait for the operator's word.
 - So do two with needless errors: [the guard of renames](the-guard-of-renames-refused-other-calls.md), and [a bystander after ten seconds](a-lost-lock-drops-a-bystanders-writes.md).
 - The README's known issues list bugs that are fixed, and lack the new ones.
+
+## A second review, up to cb0cea7a
+
+A second independent review, by a model, read the changes since a5a1b2d2. It too ran nothing. **Four of the six tests are mended, and the promise is restored. Two still ask less than at 764f3a32.**
+
+| test | verdict |
+| --- | --- |
+| `slow-waiter-never-gets-a-busy-lock` | Mended: 75 turns are the old 15 s. |
+| `TestContentsAgainstAModel` | Mended: a conflict excuses only its machine, while those descriptors are open. Reads beside an edit are unchecked again, as at 764f3a32. |
+| `TestThePastUnderRandomRules` | Mended: `ErrExist` needs a name that is taken. |
+| `unlock-does-not-save-an-unrelated-workers-file` | Mended, for the control and the copy. |
+| `TestAQuietLogGrowsSoonForSendfile` | **Still weaker.** It checks only how a pause is computed, and its twin has no quiet spell. A watch that stopped after one would pass both. The old demand was not wrong. |
+| `node-without-room-for-two-ledgers-never-catches-up` | **Still weaker.** A full disk now has a case. But the ledger is still opened with room first, so no node that has a tail to write starts with 50 MB. |
+| `TestALostBlockOfColdHistoryLeavesSnapshotsReadable`, `newLone` in the log's tests | As strict: each set-up loses a race. The cold case has a test that is expected to fail. |
+| The scenarios that are expected to fail again, and `TestAnOvertakenRewriteReplacesAllOrNothing` | The same as at 764f3a32. |
+| Tests of undone fixes that were deleted, cut or marked as expected to fail | None existed at 764f3a32. Each of those bugs keeps a test and a known issue. |
+| All others | As strict, or stricter. |
+
+- **Doubts: mended.** Each of those bugs, and the cache's port, has a test that is expected to fail. The known issues claim no fix that was undone.
+- **"Not shown" and "not tried": these stand.** Two entries now name what is left to try, as does that of two zones. Of the fixes named above, none is in.
+- **The changelog** claimed that a lost block spoils no new snapshot, which 694b8a95 undid for cold states. That is corrected, with three more of its sentences and one in the mount's manual that left out an open exception.
+- **New doubts.** We found no test of the fix that stays for rewrites beside a lease (`OnlyLeases`). `edit-fails-for-a-strangers-unlock-and-a-rename` shows an error that a fix brought, though the loss that it replaced was worse.
+  [Sending grants later](a-failed-attempt-left-a-key-in-use.md) was undone for failures that nobody explained, so that attempt has not failed.
