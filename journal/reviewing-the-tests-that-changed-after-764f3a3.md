@@ -89,3 +89,5 @@ A second independent review, by a model, read the changes since a5a1b2d2. It too
 - **The changelog** claimed that a lost block spoils no new snapshot, which 694b8a95 undid for cold states. That is corrected, with three more of its sentences and one in the mount's manual that left out an open exception.
 - **New doubts.** We found no test of the fix that stays for rewrites beside a lease (`OnlyLeases`). `edit-fails-for-a-strangers-unlock-and-a-rename` shows an error that a fix brought, though the loss that it replaced was worse.
   [Sending grants later](a-failed-attempt-left-a-key-in-use.md) was undone for failures that nobody explained, so that attempt has not failed.
+
+**Since that review,** `TestALogStillGrowsForSendfileAfterAQuietSpell` covers the quiet spell, and `edit-fails-for-a-strangers-unlock` was seen to fail without `OnlyLeases`.

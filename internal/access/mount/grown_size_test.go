@@ -125,3 +125,14 @@ func TestAnOpenLogGrowsForSendfileAlone(t *testing.T) {
 		t.Error("sendfile still stops at the old end")
 	}
 }
+
+func TestALogStillGrowsForSendfileAfterAQuietSpell(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/log", "first;")
+	log := open(t, a+"/log", os.O_RDONLY)
+	time.Sleep(9 * time.Second)
+	check(t, appendTo(b+"/log", "second;"))
+	if !comesTrue(time.Minute, func() bool { return sendable(t, log) > len("first;") }) {
+		t.Error("sendfile still stops at the old end")
+	}
+}
