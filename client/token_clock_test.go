@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
@@ -30,12 +29,12 @@ func TestANodeWithASlowClockEndsATokenWithTheOthers(t *testing.T) {
 }
 
 func TestASlowClockProlongsNoTokenWhileANodeIsDown(t *testing.T) {
-	openbug.Expect(t)
 	cluster, _, bob, token := startForJobs(t, 3)
 	cluster.Stop(1)
 	cluster.SetNodeClock(0, 2*time.Hour)
 	job := bob.job(token)
+	job.isRefused("the token has expired")
 	if _, err := job.WriteFile(job.ctx, "/build/out/late", nil); err == nil {
-		openbug.Shown(t, "a job has saved a file after its token's time was up")
+		t.Error("a job has saved a file after its token's time was up")
 	}
 }

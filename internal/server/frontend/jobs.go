@@ -22,8 +22,9 @@ const errTooManyJobs = wire.Refusal("too many jobs are at work")
 // jobTable is what a node knows of the jobs. The front's mutex guards it.
 type jobTable struct {
 	callers   map[*Caller]struct{}
-	checkedAt uint64    // the date at which their tokens were last checked for expiry
-	peersDate uint64    // see dateOfPeers
+	checkedAt uint64 // the date at which their tokens were last checked for expiry
+	dates     peerDates
+	peersDate uint64    // that those agreed on at the last tick
 	agreedAt  time.Time // when the state's date was last no later than the node's
 	startedAt time.Time
 	workedAt  time.Time             // when a job last signed something, or asked to be countersigned
@@ -40,7 +41,7 @@ func newJobTable(now time.Time) jobTable {
 // calendarGrace is how long right clocks get to set back a calendar that wrong ones have moved.
 const calendarGrace = 5 * time.Second
 
-// calendar returns the date by which the node judges tokens: the later of its own and most nodes', or the state's if that stays later still.
+// calendar returns the date by which the node judges tokens: the later of its own and the agreed one, or the state's if that stays later still.
 func (f *Frontend) calendar() uint64 {
 	if f.Clock == nil {
 		return f.tip.Header.Date
@@ -60,19 +61,6 @@ func (f *Frontend) ownDate() uint64 {
 		return 0
 	}
 	return uint64(max(f.Clock().Unix(), 0))
-}
-
-// dateOfPeers returns the latest date that more than half of all nodes have told this one, or 0. A
-// refused job tries the other nodes, so one slow clock would otherwise prolong every token.
-func (f *Frontend) dateOfPeers() uint64 {
-	var dates []uint64
-	for _, n := range f.tip.State.Policy.Nodes {
-		if n.State != format.NodeRemoved {
-			dates = append(dates, f.health.peers[n.ID].Date)
-		}
-	}
-	slices.Sort(dates)
-	return dates[(len(dates)-1)/2]
 }
 
 // admitJob is Admit for a connection that has shown a credential. The node catches up before it refuses, since the token may be new.
@@ -152,7 +140,7 @@ func (f *Frontend) noteJobs(e *ledger.Epoch, amended bool, now time.Time) {
 
 // expireJobs dismisses the jobs whose tokens have run out.
 func (f *Frontend) expireJobs() {
-	f.jobs.peersDate = f.dateOfPeers()
+	f.jobs.peersDate = f.jobs.dates.agreed(f.tip.State.Policy.Nodes, f.ownDate(), time.Now())
 	date := f.calendar()
 	if date != f.jobs.checkedAt {
 		f.jobs.checkedAt = date

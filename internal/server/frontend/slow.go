@@ -93,6 +93,7 @@ func (f *Frontend) ReceiveLatency(l LatencyMsg) {
 	defer f.mu.Unlock()
 	if int(l.Node) < len(f.tip.State.Policy.Nodes) {
 		f.health.hear(l, time.Now())
+		f.jobs.dates.hear(l.Node, l.Date, time.Now())
 	}
 }
 
