@@ -34,8 +34,8 @@ func SealFirst(ctx context.Context) context.Context { return device.SealFirst(ct
 func (c *Client) Note(ctx context.Context) (string, error) {
 	var disputed []uint64
 	for _, r := range c.keys.home.Comparisons() {
-		if Verdict(r.Verdict) == Forked && len(disputed) < maxDisputed {
-			disputed = append(disputed, r.Head.Size)
+		if Verdict(r.Verdict) == Forked && len(disputed) < 2*maxDisputed {
+			disputed = append(disputed, r.Head.Size, cmp.Or(r.ReceiptSize, r.Head.Size))
 		}
 	}
 	return c.device.Note(ctx, disputed...), nil
@@ -73,15 +73,15 @@ const maxComparisons = 1000
 func (c *Client) recordComparison(text string, verdict Verdict) {
 	note, err := device.ParseNote(text)
 	if err == nil && note.Author != c.key.Public() {
-		c.recordVerdict(note.Author, note.Head.Head(), verdict)
+		c.recordVerdict(note.Author, note.Head.Head(), note.ReceiptSize(), verdict)
 	}
 }
 
-func (c *Client) recordVerdict(author format.PublicKey, head format.Head, verdict Verdict) {
+func (c *Client) recordVerdict(author format.PublicKey, head format.Head, receiptSize uint64, verdict Verdict) {
 	c.comparing.Lock()
 	defer c.comparing.Unlock()
 	older := slices.DeleteFunc(c.keys.home.Comparisons(), func(r home.Comparison) bool { return r.Author == author })
-	newest := home.Comparison{Author: author, Head: head, Verdict: uint8(verdict), Time: time.Now().Unix()}
+	newest := home.Comparison{Author: author, Head: head, ReceiptSize: receiptSize, Verdict: uint8(verdict), Time: time.Now().Unix()}
 	all := slices.Insert(older[:min(len(older), maxComparisons-1)], 0, newest)
 	if err := c.keys.home.SetComparisons(all); err != nil {
 		c.log.Warn("cannot record the comparison", "error", err)

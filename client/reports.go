@@ -32,14 +32,19 @@ func (c *Client) report(endpoint func() *wire.Endpoint, sendsDatagrams bool) {
 	bound := &Client{key: c.key, log: c.log, device: c.device, keys: c.keys} // its goroutine may outlive Stop
 	c.reporter = &gossip.Reporter{
 		Device: &gossiper{client: bound}, Endpoint: endpoint, Self: c.key.Public(), SendsDatagrams: sendsDatagrams,
-		TakeTurn: c.keys.home.TakeTurnToReport, Record: c.recordVerdict,
+		TakeTurn: c.keys.home.TakeTurnToReport,
+		Record: func(listener format.PublicKey, receipt format.Head, v Verdict) {
+			c.recordVerdict(listener, receipt, receipt.Size, v)
+		},
 		Trouble: func(err error) { c.log.Info("cannot look for forks", "error", err) },
 	}
 	c.reporter.Start()
 }
 
-func (g *gossiper) Receipt() *format.Receipt                 { return g.client.device.Receipt() }
-func (g *gossiper) UnsealedNote() string                     { return g.client.device.UnsealedNote() }
+func (g *gossiper) Receipt() *format.Receipt { return g.client.device.Receipt() }
+func (g *gossiper) UnsealedNote(disputed uint64) string {
+	return g.client.device.UnsealedNote(disputed)
+}
 func (g *gossiper) Place(r *format.Receipt) verify.Placement { return g.client.device.Place(r) }
 func (g *gossiper) KnownPolicy() *state.Policy               { return g.client.device.KnownPolicy() }
 func (g *gossiper) PolicyNews() <-chan struct{}              { return g.client.device.PolicyNews() }

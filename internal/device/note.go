@@ -147,7 +147,7 @@ func (d *Device) Rebut(text string) string {
 	if isElsewhere, _ := own.Inspect(d.config.FS, theirs); !isElsewhere {
 		return ""
 	}
-	return FormatNote(own.Note(d.config.FS, theirs.Head.Size()))
+	return FormatNote(own.Note(d.config.FS, theirs.Head.Size(), theirs.ReceiptSize()))
 }
 
 // HeadNote is verify.Client.HeadNote, as text.

@@ -26,7 +26,9 @@ func (d *Device) Receipt() *format.Receipt {
 }
 
 // UnsealedNote is Note that signs no seal, and holds up no work.
-func (d *Device) UnsealedNote() string { return FormatNote(d.snapshot().Note(d.config.FS)) }
+func (d *Device) UnsealedNote(disputed uint64) string {
+	return FormatNote(d.snapshot().Note(d.config.FS, disputed))
+}
 
 // PolicyNews tells one reader that KnownPolicy has changed.
 func (d *Device) PolicyNews() <-chan struct{} { return d.policyNews }

@@ -81,3 +81,23 @@ func TestANoteThatLeavesOutItsWindowIsNeverConsistent(t *testing.T) {
 		}
 	}
 }
+
+// A colleague must not be able to raise an alarm by leaving out a pin.
+func TestAnExcerptAboutOtherPinsProvesNothing(t *testing.T) {
+	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	s.pad(1)
+	s.read(b, stat("f"))
+	s.pad(100)
+	s.accept(a, s.jump(a))
+	s.accept(a, s.swollen(a, 70_000))
+	note := a.Note(fs, 60_000)
+	if note.Window == nil {
+		t.Fatal("the note has no excerpt")
+	}
+	for _, pages := range []format.PinPages{note.Window.SomePins, nil} {
+		note.Window.SomePins = pages
+		if verdict, err := compare(b, signed(note, a.Key)); verdict != verify.Unproven || err != nil {
+			t.Errorf("with %d pages: %v, %v", len(pages), verdict, err)
+		}
+	}
+}

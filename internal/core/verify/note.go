@@ -28,7 +28,7 @@ type Note struct {
 	Copies format.CopyTable
 
 	// Receipt is the author's largest, and Window leads to Head. Notes from before pins have neither.
-	// A window beyond maxNoteWindow is left out.
+	// A window beyond maxNoteWindow is left out, but for an excerpt that answers disputed receipts.
 	Receipt *format.Receipt
 	Window  *Window
 	// Roster is that of Head, once there has been a resume. It is for readers of an earlier generation.
@@ -50,6 +50,20 @@ const maxNoteWindow = format.MaxNote / 8
 
 func (w *Window) fitsNote() bool {
 	return w.Tally.Pins.Len()*len(format.Hash{}) <= maxNoteWindow && len(codec.Encode(w)) <= maxNoteWindow
+}
+
+// maxNoteExcerpt has room for the most summaries that a window can have.
+const maxNoteExcerpt = maxNoteWindow * 3 / 2
+
+// forNote returns as much of the window as a note carries, or nil.
+func (w *Window) forNote(disputed []uint64) *Window {
+	if w == nil || w.fitsNote() {
+		return w
+	}
+	if part := w.excerpt(disputed); len(disputed) > 0 && len(codec.Encode(part)) <= maxNoteExcerpt {
+		return part
+	}
+	return nil
 }
 
 func (n *Note) omitsWindow() bool { return n.Window == nil && (n.Receipt != nil || len(n.Roster) > 0) }
@@ -103,21 +117,27 @@ func (n *Note) CodeWhole(c *codec.Coder) {
 	}
 }
 
+// ReceiptSize returns that of its receipt, or else of its head.
+func (n *Note) ReceiptSize() uint64 {
+	if n.Receipt == nil {
+		return n.Head.Size()
+	}
+	return n.Receipt.Size()
+}
+
 func (n *Note) claim() format.Claim {
 	return format.Claim{Domain: format.DomainNote, FS: n.FS, Digest: format.SumOf(format.DomainNote, codec.Func(n.body))}
 }
 
 // Note returns the client's note. The caller names the file system, for a
-// device that has never met a server has no policy. disputed are the sizes of heads on other branches,
+// device that has never met a server has no policy. disputed are the sizes of heads and receipts on other branches,
 // whose holders are to find the fork in this note too.
 func (c *Client) Note(fs format.Hash, disputed ...uint64) *Note {
 	n := c.wholeNote(fs)
 	if n.Head.Size() > 1 {
 		n.Trail = c.trailOfNote(disputed)
 	}
-	if n.Window != nil && !n.Window.fitsNote() {
-		n.Window = nil
-	}
+	n.Window = n.Window.forNote(disputed)
 	n.Signature = c.Key.Sign(n.claim())
 	if c.Succession != nil {
 		n.Endorsements = c.Succession.endorsements
@@ -303,7 +323,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	bySeals := holdsSeals(mine, theirs) || holdsSeals(theirs, mine)
 	byPins := mine.holdsReceipt(theirs) || theirs.holdsReceipt(mine)
 	// A window that was left out may rule out this client's receipt, and its author would then be told Forked.
-	isWhole := !note.omitsWindow()
+	isWhole := !note.omitsWindow() && (note.Window == nil || !note.Window.isExcerpt())
 	if !isLater && isWhole && (bySeals || byPins || byTrail) {
 		return Consistent, nil
 	}

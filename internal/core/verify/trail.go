@@ -33,7 +33,7 @@ const (
 	// noteTrail is how many of the last epochs a note shows one by one, for a reader with a shorter history.
 	noteTrail = 64
 	// maxNoteParts leaves room for the ways from disputed heads.
-	maxNoteParts = 1024
+	maxNoteParts = 2048
 	maxLevel     = 56
 )
 

@@ -136,7 +136,8 @@ func swollenFork(t *testing.T, epochs int) verify.Verdict {
 	if verdict, err := compare(a, b.Note(fs)); verdict != verify.Forked {
 		t.Fatalf("the longer side is told %v: %v", verdict, err)
 	}
-	verdict, _ := compare(b, a.Note(fs, b.Receipt.Size()))
+	verdict, err := compare(b, a.Note(fs, b.Receipt.Size()))
+	wantAlarm(t, err)
 	return verdict
 }
 
@@ -147,11 +148,8 @@ func TestANoteWithNoWindowShowsItsForkByItsTrail(t *testing.T) {
 }
 
 func TestANoteWithNoWindowShowsAForkBeyondItsTrail(t *testing.T) {
-	openbug.Expect(t)
-	if verdict := swollenFork(t, int(proof.TrailReach(0))+1); verdict == verify.Unproven {
-		openbug.Shown(t, "only the side with the longer history is told of the fork")
-	} else if verdict != verify.Forked {
-		t.Fatal(verdict)
+	if verdict := swollenFork(t, int(proof.TrailReach(0))+1); verdict != verify.Forked {
+		t.Error(verdict)
 	}
 }
 

@@ -16,6 +16,8 @@ type Window struct {
 	Header    format.Header
 	Tally     format.Tally
 	Summaries []format.Summary
+	// SomePins stand in for the tally's pins in a note that has no room for them all.
+	SomePins format.PinPages
 
 	shortcut format.Frontier // the history at some size, so that not all summaries are hashed again
 }
@@ -25,6 +27,22 @@ func (w *Window) Code(c *codec.Coder) {
 	w.Header.Code(c)
 	w.Tally.Code(c)
 	codec.List(c, &w.Summaries, proof.MaxSummaries)
+	if w.isExcerpt() {
+		w.SomePins.Code(c)
+	}
+}
+
+// isExcerpt reports whether the tally's pins are left out.
+func (w *Window) isExcerpt() bool {
+	return w.Tally.Pins == format.Pins{} && w.Header.Pins != format.Hash{}
+}
+
+// excerpt returns a window that judges receipts of some sizes as w does.
+func (w *Window) excerpt(sizes []uint64) *Window {
+	part := *w
+	part.Tally.Pins = format.Pins{}
+	part.SomePins = w.Tally.Pins.Pages(sizes...)
+	return &part
 }
 
 // Start returns the size of the tally's head.
@@ -70,16 +88,27 @@ func (w *Window) frontier(size uint64) format.Frontier {
 	return history
 }
 
-// leadsTo reports whether all of the window hashes to a head.
+// leadsTo reports whether all of the window hashes to a head. SomePins are checked as they are used.
 func (w *Window) leadsTo(head format.Head) bool {
-	return w.Before.Size == w.Header.Number && w.Header.HasTally(w.Tally) && w.frontier(w.End()).Head() == head
+	hasTally := w.Header.HasTally(w.Tally) || w.isExcerpt() && w.Tally.Seen.Hash() == w.Header.Seen
+	return w.Before.Size == w.Header.Number && hasTally && w.frontier(w.End()).Head() == head
+}
+
+// pin returns the root that is pinned at a size, or zeros. Only an excerpt can fail to show which.
+func (w *Window) pin(size uint64) (root format.Hash, isShown bool) {
+	if w.isExcerpt() {
+		return w.SomePins.Root(w.Header.Pins, size)
+	}
+	root, _ = w.Tally.Pins.Root(size)
+	return root, true
 }
 
 // root returns the history's at a size, if the window knows it.
 func (w *Window) root(size uint64) (format.Hash, bool) {
 	switch {
 	case size < w.Start():
-		return w.Tally.Pins.Root(size)
+		root, _ := w.pin(size)
+		return root, root != format.Hash{}
 	case size > w.End():
 		return format.Hash{}, false
 	}
@@ -99,7 +128,8 @@ func (w *Window) rulesOut(r *format.Receipt) bool {
 		return root != r.Head().Root
 	}
 	isPinned := !r.Device.IsJob() && w.Tally.Seen.At(r.Device) < r.Size()
-	return r.Size() < w.Start() && isPinned && r.HasTicket()
+	_, isAbsent := w.pin(r.Size())
+	return r.Size() < w.Start() && isAbsent && isPinned && r.HasTicket()
 }
 
 // A WindowDelta leads from one of a client's windows to a later one. It is for the client's own disk.

@@ -52,7 +52,7 @@ func (a *answer) Code(c *codec.Coder) {
 type Placer interface {
 	Device
 	Receipt() *format.Receipt
-	UnsealedNote() string
+	UnsealedNote(disputed uint64) string
 	Place(*format.Receipt) verify.Placement
 	Refresh(context.Context) error
 	ProveReceipt(context.Context, *format.Receipt) error
@@ -203,7 +203,7 @@ func (r *Reporter) call(ctx context.Context, l peer, receipt *format.Receipt) er
 	theirs := verify.Unplaced
 	r.unlessStopped(ctx, func() { theirs = r.judge(l, receipt, &in) })
 	if in.Own != nil && (needsNotes(theirs) || needsNotes(in.Placement)) {
-		r.swapNotes(ctx, conn)
+		r.swapNotes(ctx, conn, in.Own)
 	}
 	switch {
 	case in.Placement == verify.Unplaced:
@@ -239,9 +239,9 @@ func (r *Reporter) judge(l peer, sent *format.Receipt, in *answer) verify.Placem
 }
 
 // swapNotes lets the side with the shorter history see the fork too. A note that shows none is dropped.
-func (r *Reporter) swapNotes(ctx context.Context, conn *wire.Conn) {
+func (r *Reporter) swapNotes(ctx context.Context, conn *wire.Conn, theirs *format.Receipt) {
 	var out, in message
-	r.unlessStopped(ctx, func() { out.Note = r.Device.UnsealedNote() })
+	r.unlessStopped(ctx, func() { out.Note = r.Device.UnsealedNote(theirs.Size()) })
 	if errors.Join(conn.Send(0, &out), receive(conn, &in)) == nil && r.Device.Rebut(in.Note) != "" {
 		r.unlessStopped(ctx, func() { r.Device.Judge(expiredContext(), Received{From: conn.Peer, Note: in.Note}) })
 	}

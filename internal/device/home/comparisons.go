@@ -14,6 +14,8 @@ type Comparison struct {
 	Head    format.Head
 	Verdict uint8
 	Time    int64 // Unix seconds
+	// ReceiptSize is 0 in the record of an earlier release.
+	ReceiptSize uint64
 }
 
 func (r *Comparison) Code(c *codec.Coder) {
@@ -24,7 +26,12 @@ func (r *Comparison) Code(c *codec.Coder) {
 }
 
 func codeComparisons(all *[]Comparison) codec.Func {
-	return func(c *codec.Coder) { codec.List(c, all, format.MaxDevices) }
+	return func(c *codec.Coder) {
+		codec.List(c, all, format.MaxDevices)
+		for i := 0; i < len(*all) && c.More(true); i++ {
+			codec.Uint(c, &(*all)[i].ReceiptSize)
+		}
+	}
 }
 
 // Comparisons returns the record, or nothing if it is missing or damaged.
