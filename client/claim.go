@@ -83,14 +83,18 @@ func (r *Root) isInOffice() bool {
 // reachServers returns a client that is on the servers' history: the device's own, or its successor if it has
 // an alarm, which the caller must close. If that history lacks the device, it first takes office there.
 func (r *Root) reachServers(ctx context.Context, mayStay func(*format.Device) bool) (*Client, error) {
-	on, err := r.client.onServers(ctx)
-	if !errors.Is(err, ErrNotEnrolled) {
-		return on, err
+	c := r.client
+	known := c.device.Charter()
+	wasInterrupted := c.device.IsNewcomer() && known != nil && known.Bearer == c.key.Public()
+	if !wasInterrupted {
+		if on, err := c.onServers(ctx); !errors.Is(err, ErrNotEnrolled) {
+			return on, err
+		}
 	}
 	if err := r.enrolItself(ctx, mayStay); err != nil {
 		return nil, err
 	}
-	return r.client.onServers(ctx)
+	return c.onServers(ctx)
 }
 
 func (c *Client) onServers(ctx context.Context) (*Client, error) {
@@ -196,14 +200,21 @@ func (r *Root) enrolItself(ctx context.Context, mayStay func(*format.Device) boo
 		if err != nil {
 			return err
 		}
-		if me := deviceWithKey(p, c.key.Public()); me != nil && !me.Revoked {
-			return nil
-		}
-		if err := r.checkInvitation(p); err != nil {
+		fallback, err := r.fallBack(p)
+		if err != nil {
 			return err
 		}
+		if me := deviceWithKey(p, c.key.Public()); me != nil && !me.Revoked {
+			if fallback != nil {
+				return r.moveInvitation(fallback, p, amendments)
+			}
+			return nil
+		}
 		id := format.DeviceID(len(p.Devices))
-		draft, _, err := c.prepare(ctx, p, id, func(d *draft) error { return r.bear(d, mayStay) })
+		draft, _, err := c.prepare(ctx, p, id, func(d *draft) error {
+			fallback.revokeAgain(d)
+			return r.bear(d, mayStay)
+		})
 		if err != nil {
 			return err
 		}
@@ -211,24 +222,14 @@ func (r *Root) enrolItself(ctx context.Context, mayStay func(*format.Device) boo
 		a.Delivery = &format.Delivery{Grants: format.HashGrants(nil)}
 		a.Signature = c.key.Sign(a.Claim(p.FS))
 		err = c.device.SubmitAsBearer(ctx, a, nil)
+		if err == nil && fallback != nil && attempt < attempts {
+			continue // to find the claim in the policy
+		}
 		if !errors.Is(err, state.ErrStaleAmendment) || attempt == attempts {
 			return err
 		}
 		time.Sleep(pause)
 	}
-}
-
-// checkInvitation keeps a newcomer from taking office on a history that it would then refuse.
-func (r *Root) checkInvitation(p *state.Policy) error {
-	c := r.client
-	if had := c.device.KnownPolicy(); had != nil && deviceWithKey(had, c.key.Public()) != nil {
-		return nil
-	}
-	if named := c.device.Invitation(); named.Number > 0 && !p.HasVersion(named.Number, named.Policy) {
-		return because(ErrInvalid, "the servers' history lacks the policy that the invitation names, as after a restore: "+
-			"claim on a colleague's device, or join with an invitation from before the backup")
-	}
-	return nil
 }
 
 // pass returns a charter that lists the device, for which servers show their policy. If one must be signed,

@@ -42,3 +42,8 @@ func (c *Client) InvitationToFirst(nodes int) string {
 	invite.nodes = invite.nodes[:nodes]
 	return pasted.Word{Kind: "invitation", Version: invitationVersion, Body: codec.Encode(invite.layout(invitationVersion))}.String()
 }
+
+// EnrolItself is the first step of a new device's claim, alone.
+func (r *Root) EnrolItself(ctx context.Context) error {
+	return r.enrolItself(ctx, func(*format.Device) bool { return false })
+}

@@ -81,12 +81,19 @@ type Invite struct {
 	policy verify.Invitation
 	// charter, unless nil, pins the root keys even before the newcomer has reached a server.
 	charter *format.Charter
+	// Tokens, and invitations before version 3, have neither of these.
+	dates    verify.InviterDates
+	fallback fallback
 }
 
 // An invitation names this many servers at most, to stay short. All who share it, or a token, fetch the policy from those.
 const maxInvited = 64
 
-const invitationVersion = 2
+const (
+	invitationVersion = 3
+	// tokenInvitationVersion is that of the one in a token.
+	tokenInvitationVersion = 2
+)
 
 func (i *Invite) layout(version int) codec.Func {
 	return func(c *codec.Coder) {
@@ -103,6 +110,10 @@ func (i *Invite) layout(version int) codec.Func {
 		if c.Reading() && i.charter != nil && i.charter.Verify(i.FS) != nil {
 			c.Fail("bad charter")
 		}
+		if version >= 3 {
+			i.dates.Code(c)
+			i.fallback.Code(c)
+		}
 	}
 }
 
@@ -111,6 +122,8 @@ func (i *Invite) layout(version int) codec.Func {
 // not secret and admits nobody, but it must reach the newcomer unchanged.
 func (c *Client) Invitation() string {
 	invite := c.invite()
+	invite.dates = c.device.DatesForNewcomer()
+	invite.fallback = fallbackOf(invite.policy, c.device.KeptAmendments())
 	return pasted.Word{Kind: "invitation", Version: invitationVersion, Body: codec.Encode(invite.layout(invitationVersion))}.String()
 }
 
@@ -151,6 +164,8 @@ func Accept(dir, invitation string) error {
 func (i *Invite) pin(s *home.Settings) {
 	s.Pin(i.FS, i.nodes)
 	s.Invited = codec.Encode(&i.policy)
+	s.InviterDates = codec.Encode(&i.dates)
+	s.Fallback = codec.Encode(&i.fallback)
 	if i.charter != nil {
 		s.Charter = codec.Encode(i.charter)
 	}
@@ -167,6 +182,14 @@ func invited(s *home.Settings) (*verify.Invitation, error) {
 		return nil, ErrBrokenHome
 	}
 	return i, nil
+}
+
+// inviterDates returns those that came with a home's invitation.
+func inviterDates(s *home.Settings) (dates verify.InviterDates, err error) {
+	if len(s.InviterDates) > 0 && codec.Decode(s.InviterDates, &dates) != nil {
+		err = ErrBrokenHome
+	}
+	return dates, err
 }
 
 // invitedNodes returns those of the last invitation that a home has accepted.

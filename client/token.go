@@ -93,7 +93,7 @@ type token struct {
 }
 
 func (t *token) Code(c *codec.Coder) {
-	t.invite.layout(invitationVersion)(c)
+	t.invite.layout(tokenInvitationVersion)(c)
 	t.head.Code(c)
 	t.grant.Code(c)
 	c.Fixed(t.seed[:])

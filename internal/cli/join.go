@@ -94,7 +94,7 @@ Print a new one after revoking an administrator's device, and after ending a for
 
 func (a *app) invite(ctx context.Context, c *client.Client) error {
 	hadAlarm := c.Status().Alarm != nil
-	_, unrefreshed := c.Policy(ctx)
+	_, unrefreshed := c.Policy(client.SealFirst(ctx)) // the seal gives the invitation a date
 	_, err := fmt.Fprintln(a.stdout, c.Invitation())
 	if errors.Is(unrefreshed, client.ErrTampering) && !hadAlarm {
 		return unrefreshed

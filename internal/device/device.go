@@ -46,6 +46,7 @@ type Config struct {
 	// LatestInvitation, unless nil, reads the one that the home has now. Only its addresses are used.
 	LatestInvitation func() (InvitedNodes, error)
 	Charter          *format.Charter // of that invitation, if it had one
+	InviterDates     verify.InviterDates
 
 	Endpoint *wire.Endpoint
 	Window   int // updates in flight; the default is 64
@@ -109,7 +110,7 @@ func Open(c Config) (*Device, error) {
 	d := newDevice(c)
 	d.verifier = verify.Client{
 		Key: c.Key, Job: c.Job, NoVouches: c.NoVouches, Async: runInBackground,
-		InvitedNodes: c.Nodes, LearnedCharter: readCharter(c.Dir, c.Charter), KeptTrails: d.keptTrails,
+		InvitedNodes: c.Nodes, InviterDates: c.InviterDates, LearnedCharter: readCharter(c.Dir, c.Charter), KeptTrails: d.keptTrails,
 	}
 	d.instance = nonce()
 	d.evidence.datedEpochs = readSightings(c.Dir)
@@ -250,7 +251,7 @@ func (d *core) start(ctx context.Context) error {
 		d.verifier.Device = who.Device
 	}
 	if d.verifier.Policy == nil {
-		memory.Invited = d.config.Invited
+		memory.Invited = cmp.Or(d.verifier.Invited, d.config.Invited)
 		d.begin(memory, who.Genesis)
 	}
 	d.mu.Unlock()

@@ -83,7 +83,10 @@ func (hi *history) checkHorizon(e *proof.Horizon, head format.Head, policy *stat
 	if h.Size() > 1 {
 		h.Attestations = e.Attestations
 	}
-	if err := hi.evidence.datedEpochs.Allow(h.Size(), policy.Retention(), now); err != nil {
+	if err = hi.evidence.datedEpochs.Allow(h.Size(), policy.Retention(), now); err == nil {
+		err = hi.verifier.InviterAllows(h.Size(), policy.Retention(), now)
+	}
+	if err != nil {
 		users, _ := h.Attesters(hi.verifier.Policy)
 		return nil, hi.session.blameClock(fmt.Errorf("%w; the horizon was dated by %q", err, users), now)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 )
 
 // InvitedNodes are those that an invitation names.
@@ -34,4 +35,26 @@ func (d *core) newlyInvited(policy uint64, known []format.Node) []format.Node {
 	return slices.DeleteFunc(serving(invited.Nodes), func(n format.Node) bool {
 		return slices.ContainsFunc(known, func(m format.Node) bool { return m.Key == n.Key && m.Addr == n.Addr })
 	})
+}
+
+// IsNewcomer reports whether the device has yet to meet its invitation.
+func (d *Device) IsNewcomer() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.verifier.Policy == nil || d.verifier.Invited != nil
+}
+
+// ReplaceInvitation gives a newcomer another to meet in this run.
+func (d *Device) ReplaceInvitation(i verify.Invitation) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.verifier.Invited = &i
+}
+
+// DatesForNewcomer returns the device's dated epochs, but for those at which its clock seemed fast.
+func (d *Device) DatesForNewcomer() verify.InviterDates {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	wasAhead := func(e verify.DatedEpoch) bool { return e.Ahead != 0 }
+	return verify.InviterDates{Generation: d.verifier.Head.Generation, Epochs: slices.DeleteFunc(slices.Clone(d.evidence.datedEpochs), wasAhead)}
 }

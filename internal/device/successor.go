@@ -28,6 +28,7 @@ func (d *Device) Successor(ctx context.Context) (*Device, error) {
 	c.OnAlarm = nil
 	c.Logger = slog.New(slog.DiscardHandler)
 	c.Invited = nil // it may name the branch that is being left
+	c.InviterDates.Epochs = nil
 	c.Charter = d.Charter()
 	// A node that was removed on one side may be all there is on the other.
 	c.Nodes = append(c.Nodes[:len(c.Nodes):len(c.Nodes)], d.nodes()...)

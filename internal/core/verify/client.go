@@ -174,6 +174,7 @@ type Client struct {
 	Stored format.Head
 	// InvitedNodes judge notes until the device has met its invitation.
 	InvitedNodes []format.Node
+	InviterDates InviterDates
 	// LearnedCharter, if not nil, is from elsewhere than the history: see Charter.
 	LearnedCharter *format.Charter
 	// Succession is that of Policy, if the file system was founded without root keys. Only notes need it.

@@ -9,7 +9,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 var noon = time.Unix(1_800_000_000, 0)
@@ -190,13 +189,13 @@ func TestASightingThatAnEarlierLayoutFlaggedIsStillDisputed(t *testing.T) {
 
 // See journal/a-backdated-horizon.md.
 func TestANewcomerRefusesABackdatedHorizon(t *testing.T) {
-	openbug.Expect(t)
 	s, _ := aged(t)
 	newcomer := team.Client(mallory)
 	newcomer.Now = noon.Add(time.Hour) // which is when this history was made
+	newcomer.InviterDates.Epochs = verify.DatedEpochs{{Time: newcomer.Now.UnixNano(), Epoch: 1}}
 	jump := s.Answer(newcomer, s.Vouched(3), 0, nil)
 	jump.Attestations = s.marks(bob, oscar)
-	if _, err := newcomer.Accept(jump); err == nil {
-		openbug.Shown(t, "two users' false dates have put new epochs out of an audit's reach")
-	}
+	s.reject(newcomer, jump)
+	newcomer.Now = newcomer.Now.Add(time.Hour)
+	s.accept(newcomer, jump)
 }

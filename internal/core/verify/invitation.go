@@ -2,6 +2,7 @@ package verify
 
 import (
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -18,6 +19,25 @@ type Invitation struct {
 func (i *Invitation) Code(c *codec.Coder) {
 	codec.Uint(c, &i.Number)
 	i.Policy.Code(c)
+}
+
+// InviterDates stand in for the dated epochs that a newcomer does not have yet.
+type InviterDates struct {
+	Generation uint32 // a later one may go on from another branch, whose epochs are older
+	Epochs     DatedEpochs
+}
+
+func (d *InviterDates) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Generation)
+	d.Epochs.Code(c)
+}
+
+// InviterAllows is DatedEpochs.Allow for the inviter's dates.
+func (c *Client) InviterAllows(horizon uint64, retention time.Duration, now time.Time) error {
+	if c.Head.Generation > c.InviterDates.Generation || c.InviterDates.Epochs.Allow(horizon, retention, now) == nil {
+		return nil
+	}
+	return &DateError{Retention: retention, why: "epochs are said to have expired that the maker of this device's invitation saw made lately"}
 }
 
 // checkInvitation drops the invitation once the policy has come as far.

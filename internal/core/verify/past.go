@@ -193,6 +193,9 @@ func (k *check) jumpToHorizon() error {
 	if k.WorkedLately(retention, k.Now) {
 		return &DateError{retention, time.Unix(0, k.LastSignedAt), "epochs are said to have expired that are newer than this device's last work"}
 	}
+	if err := k.InviterAllows(k.history.Size, retention, k.Now); err != nil {
+		return err
+	}
 	k.out.Horizon = k.history.Size
 	return checkAttestations(k.reply.Attestations, k.history, k.Policy, k.Now)
 }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The cluster and the only administrator's laptop are lost. She had made a snapshot since the backup. She joins with a colleague's
-# invitation, and "root claim --alone" refuses, since that names a policy which was cut off. CONTROL=1: no snapshot.
-# Open bug: expected to fail.
+# invitation, and "root claim --alone" must work, though that names a policy which was cut off. CONTROL=1: no snapshot.
 . "$(dirname "$0")/runbook.bash"
 found 0; start 0; ready 0; enrol bob; save before
 export FORKGUARD_ROOT_KEY=$C/users/ada.recovery-key
