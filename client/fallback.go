@@ -124,13 +124,22 @@ func (r *Root) fallBack(p *state.Policy) (*fallback, error) {
 	if named := c.device.Invitation(); !c.device.IsNewcomer() || p.HasVersion(named.Number, named.Policy) {
 		return nil, nil
 	}
+	f, err := c.invitedFallback()
+	if err == nil && (f == nil || !p.HasVersion(f.policy.Number, f.policy.Policy)) {
+		return nil, errInvitationCutOff
+	}
+	return f, err
+}
+
+// invitedFallback returns that of the device's own invitation, or nil.
+func (c *Client) invitedFallback() (*fallback, error) {
 	settings, err := c.keys.home.Settings()
-	if err != nil {
+	if err != nil || len(settings.Fallback) == 0 {
 		return nil, err
 	}
 	f := new(fallback)
-	if codec.Decode(settings.Fallback, f) != nil || !p.HasVersion(f.policy.Number, f.policy.Policy) {
-		return nil, errInvitationCutOff
+	if codec.Decode(settings.Fallback, f) != nil {
+		return nil, ErrBrokenHome
 	}
 	return f, nil
 }

@@ -124,6 +124,9 @@ func (c *Client) Invitation() string {
 	invite := c.invite()
 	invite.dates = c.device.DatesForNewcomer()
 	invite.fallback = fallbackOf(invite.policy, c.device.KeptAmendments())
+	if own, _ := c.invitedFallback(); own != nil && c.device.IsNewcomer() { // without it, the invitation only demands more
+		invite.fallback = *own
+	}
 	return pasted.Word{Kind: "invitation", Version: invitationVersion, Body: codec.Encode(invite.layout(invitationVersion))}.String()
 }
 

@@ -51,10 +51,13 @@ func (d *Device) ReplaceInvitation(i verify.Invitation) {
 	d.verifier.Invited = &i
 }
 
-// DatesForNewcomer returns the device's dated epochs, but for those at which its clock seemed fast.
+// DatesForNewcomer returns the device's dated epochs, but for those at which its clock seemed fast. With none, it passes on its inviter's.
 func (d *Device) DatesForNewcomer() verify.InviterDates {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if len(d.evidence.datedEpochs) == 0 {
+		return d.verifier.InviterDates
+	}
 	wasAhead := func(e verify.DatedEpoch) bool { return e.Ahead != 0 }
 	return verify.InviterDates{Generation: d.verifier.Head.Generation, Epochs: slices.DeleteFunc(slices.Clone(d.evidence.datedEpochs), wasAhead)}
 }
