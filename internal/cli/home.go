@@ -198,8 +198,11 @@ func (a *app) reside(ctx context.Context, c *client.Client, do job) error {
 		a.say("forkguard: other commands on this home will have to wait: %v", err)
 		stopHosting = func() {}
 	}
+	var finishing sync.WaitGroup
+	finishing.Go(func() { a.finishKeyChange(residing, c) })
 	err = a.monitored(ctx, c, a.afterDeferred(a.confirming(do)))
 	leave()
+	finishing.Wait()
 	stopHosting()
 	return a.release(ctx, c, err)
 }

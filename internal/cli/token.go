@@ -66,10 +66,14 @@ func (a *app) finishingKeyChange(do job) job {
 		if err := do(ctx, c); err != nil || a.offline {
 			return err
 		}
-		if err := c.FinishKeyChange(ctx); err != nil {
-			a.say("forkguard: warning: a change of keys is unfinished, until an administrator runs 'forkguard rekey': %v", err)
-		}
+		a.finishKeyChange(ctx, c)
 		return nil
+	}
+}
+
+func (a *app) finishKeyChange(ctx context.Context, c *client.Client) {
+	if err := c.FinishKeyChange(ctx); err != nil {
+		a.say("forkguard: warning: a change of keys is unfinished, until an administrator runs 'forkguard rekey': %v", err)
 	}
 }
 
