@@ -294,6 +294,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	}
 	mine := c.wholeNote(fs)
 	conflict, isMutual := c.findEvidence(mine, theirs)
+	mustBeTold := conflict != nil && !isMutual // a trail also rules out each note that an honest restore has cut off
 	split, byTrail := c.followTrail(mine, theirs)
 	if conflict == nil && split != nil {
 		conflict = &Evidence{Split: split}
@@ -301,7 +302,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	switch isStale := c.isStale(&theirs.Head); {
 	case isStale && conflict == nil:
 		return Unproven, ErrStaleNote
-	case isStale && !isMutual:
+	case isStale && mustBeTold:
 		return Forked, ErrCutOff
 	case isStale:
 		return Unproven, ErrCutOff
