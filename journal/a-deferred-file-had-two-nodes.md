@@ -11,8 +11,18 @@ Date: 2027-01-09. Status: fixed.
 3. A lookup that a rename overtook gave a node with a draft its old name back.
 4. The second try of an open whose file had been replaced got a node of its own, and two nodes' rewrites then overtook each other.
 
-**Test.** `writeback-rename-race-fails-calls-with-eio`.
+5. A node got a false sighting, from which the servers could not follow it. See below.
 
-It failed once more, at 64c7125, after 117 s, with "another machine has saved the file first". That commit could give a file a second inode, which is cause 4 again and has been undone.
-But that is a guess: 75 minutes of runs with the second inode did not repeat it, nor did 20 at 764f3a3.
-It also failed in one of five runs at de604fa, with no second inode. Both commits [took a shell's text for a rewrite](rewrite-fails-for-a-strangers-lock.md), which is undone too. The cause is not proved.
+**Tests.** `writeback-rename-race-fails-calls-with-eio`. For the fifth cause, the three in `own_rename_test.go`, each of which was seen to fail without the fix.
+
+## The fifth cause
+
+The scenario still failed twice in about 50 runs, with "another machine has saved the file first". We blamed two changes that had just been made, and were wrong.
+A build with random pauses and a trace gave a file a second node in most runs, and that `EIO` after 148 s:
+
+- The overlay learns a deferred creation's ID just before the nodes do. A lookup in between recorded that the file was *made* under the name to which it had since been renamed.
+- An `open` raced with a further rename, and asked the servers to follow the file from there. They could not, so it got `ESTALE`.
+- The kernel's second try got a node of its own, which is cause 4 again.
+
+Such a file could not be followed after another machine's rename either. Now the creation's own path wins, and an `open` that has only lost track of its file gets no second node.
+The same mistake had a second place: a read from the overlay passed for one of the saved tree if the queue had emptied since.

@@ -63,8 +63,9 @@ func (f *fileSystem) noteSeen(n *node, at string, found *client.Info) {
 		}
 	}
 	f.enrol(n)
-	// What the overlay shows at a path need not have been there at its epoch.
-	if n.seen.Path == "" || found.Epoch > n.seen.Epoch && f.queue.isEmpty() {
+	// What the overlay shows at a path need not have been there at its epoch. The queue may have emptied since the read.
+	wasThere := found.Version != 0 && f.queue.isEmpty()
+	if n.seen.Path == "" || found.Epoch > n.seen.Epoch && wasThere {
 		n.seen = found.SightingAt(at)
 	}
 }

@@ -98,7 +98,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	}
 	status := f.status(err)
 	if h.Opcode == opOpen {
-		f.noteOpen(n, kernel.Thread(h.Pid), status)
+		f.noteOpen(n, kernel.Thread(h.Pid), status, err)
 	}
 	return status
 }

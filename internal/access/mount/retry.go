@@ -3,12 +3,14 @@
 package mount
 
 import (
+	"errors"
 	"maps"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
@@ -46,7 +48,7 @@ func newRetries() retries {
 }
 
 // noteOpen records how an open of n has ended.
-func (f *fileSystem) noteOpen(n *node, thread kernel.Thread, status fuse.Status) {
+func (f *fileSystem) noteOpen(n *node, thread kernel.Thread, status fuse.Status, cause error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	r := f.retries
@@ -55,7 +57,7 @@ func (f *fileSystem) noteOpen(n *node, thread kernel.Thread, status fuse.Status)
 	switch {
 	case status != fuse.Status(syscall.ESTALE):
 		n.withheld = false
-	case n.gone: // No version was at fault, and the programs that write to what has its name now should share one node.
+	case n.gone, errors.Is(cause, client.ErrUntraced): // No version was at fault, and the programs that write to what has its name now should share one node.
 	case thread == 0:
 		maps.DeleteFunc(r.hidden, func(_ uint64, last race) bool { return last.isOver() })
 		r.hidden[n.info.ID] = race{time.Now(), n.info.Tree}

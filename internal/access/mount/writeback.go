@@ -265,6 +265,7 @@ func (f *fileSystem) planRename(ctx context.Context, r *renaming, from, to strin
 		}
 		moved.Name = r.name
 		moved.ChangeTime = now
+		moved.Version = 0 // see noteSeen
 		return f.touching(ctx, 0, effect{path: from}, effect{path: to, info: moved})
 	}
 }
@@ -284,7 +285,9 @@ func (f *fileSystem) noteSaved(batch []*ticket) {
 			f.identified = f.next()
 			for _, n := range appendNew(f.nodesOf(&t.made.info), t.made) {
 				n.info.ID = cmp.Or(n.info.ID, t.id)
-				n.seen.Path = cmp.Or(n.seen.Path, t.paths[0])
+				if n.seen.Epoch == 0 { // A lookup may have found it under a later name already.
+					n.seen.Path = t.paths[0]
+				}
 				f.enrol(n)
 			}
 		}

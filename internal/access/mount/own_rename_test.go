@@ -1,0 +1,70 @@
+//go:build linux
+
+package mount
+
+import (
+	"math"
+	"os"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// deferRename renames a file in /d, and leaves that in the queue.
+func (b logBench) deferRename(from, to string) {
+	b.Helper()
+	dir := b.walk("d").id
+	b.wantOK(b.fs.Rename(nil, &fuse.RenameIn{InHeader: fuse.InHeader{NodeId: dir}, Newdir: dir}, from, to))
+}
+
+// saveQueue saves what is queued, and calls meanwhile once only the overlay knows the new IDs.
+func (b logBench) saveQueue(meanwhile func()) {
+	q := b.fs.queue
+	q.saved = func(batch []*ticket) {
+		meanwhile()
+		b.fs.noteSaved(batch)
+	}
+	for !q.isEmpty() {
+		q.save(b.Context(), q.front(maxBatch))
+	}
+}
+
+func (b logBench) wantFollowed(n *node, from string) {
+	b.Helper()
+	b.applyAsBob(client.Rename(from, "/d/theirs"))
+	b.wantOK(b.tryToOpen(n.id))
+}
+
+func TestAFileIsFollowedThatWasLookedUpAsItsCreationAndRenameWereSaved(t *testing.T) {
+	b := newLogBench(t, "old")
+	n := b.walk("d", "old")
+	b.deferRename("old", "new")
+	b.saveQueue(func() { b.walk("d", "new") })
+	b.wantFollowed(n, "/d/new")
+}
+
+func TestAFileIsFollowedWhoseRenameWasSavedDuringARead(t *testing.T) {
+	b := newLogBench(t, "old")
+	b.saveQueue(func() {})
+	n := b.fs.child(b.walk("d"), "old")
+	b.deferRename("old", "new")
+	read, err := b.fs.planned().stat(t.Context(), "/d/new", false)
+	b.check(err)
+	b.saveQueue(func() {})
+	b.fs.recognize(n, "/d/new", &read)
+	b.wantFollowed(n, "/d/new")
+}
+
+func TestAnOpenThatLostTrackOfItsFileGetsNoSecondNode(t *testing.T) {
+	b := newLockBench(t)
+	b.thread = uint32(os.Getpid())
+	b.file.seen.Path, b.file.seen.Epoch = "/nowhere", math.MaxUint64
+	b.applyAsBob(client.Rename("/lock", "/away"))
+	b.wantStale(b.tryToOpen(b.file.id))
+	b.applyAsBob(client.Rename("/away", "/lock"))
+	if b.walkTo("lock") != b.file.id {
+		t.Error("the file has a second node, whose rewrites can overtake those of the first")
+	}
+}
