@@ -78,3 +78,78 @@ func TestAnEditThatOutlivesALockUndoesNothingOfTheNextHolders(t *testing.T) {
 	wantErr(t, mapped.Close(), unix.EIO)
 	wantFile(t, s.b+"/four", "B...")
 }
+
+// The later holder is a child that has the file open, and writes nothing.
+func TestALaterHolderDoesNotAdoptALateEdit(t *testing.T) {
+	needTools(t, "python3")
+	for name, c := range map[string]struct {
+		isMapped      bool
+		before, after string
+	}{
+		"a page and another file's lock": {true, "", "flock(open('lock'), LOCK_EX)"},
+		"a page and a lasting lock":      {true, "l = open('two'); flock(l, LOCK_EX)", "os.fsync(f)"},
+		"a page and its file's lock":     {true, "", "flock(f, LOCK_EX)"},
+		"a write and a range lock":       {false, "", "lockf(f, LOCK_EX, 1, 2)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBystanding(t)
+			laterHolder := startJob(t, s.a, `python3 -uc "import os; from fcntl import *; f = open('one', 'r+'); `+c.before+"\nprint(); input(); "+c.after+`"`)
+			nextHolder := startJob(t, s.b, `pause; flock lock sh -c 'printf B 1<>one'`)
+			file := open(t, s.a+"/one", os.O_RDWR)
+			memory, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+			check(t, err)
+			if c.isMapped {
+				copy(memory, "A")
+			} else {
+				writeAt(t, file, "A", 0)
+			}
+			check(t, s.letGo())
+			check(t, nextHolder())
+			_ = laterHolder() // A page has no author, so it may hear of the loss too.
+			check(t, unix.Munmap(memory))
+			wantErr(t, file.Close(), unix.EIO)
+			wantFile(t, s.b+"/one", "B...")
+		})
+	}
+}
+
+// The first byte is in a draft since the unlock. The page with the second is of the old version.
+func TestAPageThatAnUnlockHasCollectedUndoesNoOtherBytes(t *testing.T) {
+	s := newBystanding(t)
+	nextHolder := startJob(t, s.b, `pause; flock one sh -c 'printf B 1<>one'`)
+	file := open(t, s.a+"/one", os.O_RDWR)
+	memory, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	memory[2] = 'x'
+	check(t, s.letGo())
+	memory[3] = 'y'
+	check(t, nextHolder())
+	check(t, flock(file, unix.LOCK_EX))
+	check(t, unix.Munmap(memory))
+	check(t, file.Close())
+	wantFile(t, s.b+"/one", "B.xy")
+}
+
+func TestALateEditKnowsWhatWasSavedBeforeARename(t *testing.T) {
+	s := newBystanding(t)
+	rewrite := startJob(t, s.b, `pause
+		move() { mkdir d; mv $1 d/f; mv d e; mv e/f $2; rmdir e; }
+		printf Bob >one; move one plain
+		flock lock sh -c 'printf Bob >two'; move two locked
+		flock lock sh -c 'printf Bob >three'; mv three four`)
+	var files []*os.File
+	for _, name := range []string{"one", "two", "three"} {
+		file := open(t, s.a+"/"+name, os.O_RDWR)
+		writeAt(t, file, "A", 0)
+		files = append(files, file)
+	}
+	check(t, s.letGo())
+	check(t, rewrite())
+
+	check(t, files[0].Close())
+	wantFile(t, s.b+"/plain", "A...")
+	wantErr(t, files[1].Close(), unix.EIO)
+	wantFile(t, s.b+"/locked", "Bob")
+	wantErr(t, files[2].Close(), unix.EIO)
+	wantFile(t, s.b+"/four", "Bob")
+}

@@ -15,6 +15,17 @@ import (
 // may have worked for the holder. So an edit that has outlived a lock is late: it fails rather than undo what
 // another machine has saved under a lock since. See journal/unlock-does-not-save-a-childs-file.md.
 
+// A lateness says whether a node's draft has outlived a lock.
+type lateness int
+
+const (
+	onTime lateness = iota
+	// lateUnlessLocked is for a draft whose file was locked meanwhile, or that may have been on its way.
+	lateUnlessLocked
+	// late stays, whoever locks the file afterwards.
+	late
+)
+
 // noteLateEdits comes before l lets other machines in.
 func (f *fileSystem) noteLateEdits(l *fileLock) {
 	f.mu.Lock()
@@ -22,12 +33,36 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 	if !l.isExclusive() && !l.lost() {
 		return
 	}
+	f.collectLatePages()
 	for id, h := range f.handles {
-		if h.writes {
-			h.outlivedLock = true
-			f.handles[id] = h
-			h.node.isLate = h.node.isLate || h.node.draft != nil || l.lost() // A write may be on its way.
+		if !h.writes {
+			continue
 		}
+		h.outlivedLock = true
+		f.handles[id] = h
+		switch n := h.node; {
+		case n.draft != nil && !n.draft.locked && len(n.draft.threads) > 0:
+			n.lateness = late
+		case n.draft != nil || l.lost():
+			n.lateness = max(n.lateness, lateUnlessLocked)
+		}
+	}
+}
+
+// collectLatePages puts what was changed through mappings into drafts. A page has no author and no time, so
+// later it could pass for the work of a present holder. The caller holds mu, which is let go of meanwhile.
+func (f *fileSystem) collectLatePages() {
+	nodes := map[*node]bool{}
+	for _, h := range f.handles {
+		if n := h.node; h.reads && h.writes && n.hasPages && !n.isNew && !n.gone && !f.isLocked(n) {
+			nodes[n] = true
+		}
+	}
+	for n := range nodes {
+		n.pages.collectors++
+		n.markPagesStale()
+		f.awaitFreshPages(n)
+		n.pages.collectors--
 	}
 }
 
@@ -39,7 +74,7 @@ func (f *fileSystem) hasLateEdit(n *node) bool {
 	d := n.draft
 	isEdit := d.positioned && !d.isBare() && !d.isRewrite() && !n.isNew
 	hasLatePages := d.mapped && len(d.holders) == 0 && slices.ContainsFunc(d.handles, func(id uint64) bool { return f.handles[id].outlivedLock })
-	return isEdit && !d.locked && (n.isLate || hasLatePages)
+	return isEdit && (n.lateness == late || !d.locked && (n.lateness == lateUnlessLocked || hasLatePages))
 }
 
 // undoesNextHolder reports whether n's draft is late, and saving it would undo a part of a newer
@@ -63,10 +98,10 @@ func (f *fileSystem) undoesNextHolder(ctx context.Context, n *node, newer *clien
 // mayBeFencedSince reports false if the history shows that no write of n's file since a version was under a fence.
 func (f *fileSystem) mayBeFencedSince(ctx context.Context, n *node, old *client.Info) (bool, error) {
 	reached := false
-	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
-		reached = v.Info != nil && v.Info.Tree == old.Tree
+	err := f.client.Log(f.pathOf(n)).EachOfFile(ctx, func(v client.Version) bool {
+		reached = v.Info.Tree == old.Tree
 		isFenced := v.Locked && v.Action == "write"
-		return v.Info != nil && !reached && !isFenced
+		return !reached && !isFenced
 	})
 	return !reached, err
 }

@@ -152,7 +152,7 @@ func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch d := n.draft; {
-	case kind.appends && n.endLock != nil && n.lastCall == callAwaitsSave:
+	case kind != ofAttributes && n.endLock != nil && n.lastCall == callAwaitsSave:
 		return false
 	case d == nil || n.gone:
 		return true

@@ -61,7 +61,7 @@ type node struct {
 	isNew            bool         // the draft is of a file that has no entry yet
 	openings         []opening    // who has opened it while it was new
 	refused          bool         // the draft is not shown to new opens: see refuse
-	isLate           bool         // the draft has outlived a lock: see lateedit.go
+	lateness         lateness     // see lateedit.go
 	appended         bool         // the draft holds appended bytes, and nothing else
 	appendsStuck     bool         // their save has failed, so lookups get a node without them
 	passedBy         *client.Info // a version other than the draft's base, which a read has found since
@@ -81,7 +81,7 @@ type node struct {
 	extended   bool // it has, whether or not a program has seen that
 	watched    bool // see watchEnd
 	lastCall   callState
-	lastCaller uint32 // its thread
+	lastPart   part // of that call
 
 	pages       pageState
 	kernelSize  sizeBounds

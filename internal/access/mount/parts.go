@@ -34,6 +34,13 @@ const (
 
 func mayEndMidCall(info *client.Info) bool { return len(info.Xattrs[savesXattr]) == saveCountsSize+1 }
 
+// withSplitMark marks a value of savesXattr.
+func withSplitMark(value []byte) []byte {
+	counts := make([]byte, saveCountsSize)
+	copy(counts, value)
+	return append(counts, splitMark)
+}
+
 // A callState says whether the call that made a node's last append may send more.
 type callState int
 
@@ -54,14 +61,49 @@ func mayContinue(in *fuse.WriteIn, direct bool) bool {
 	return extentOf(in).End%pageSize == 0
 }
 
+// A part is a request that has written at a file's end.
+type part struct {
+	thread uint32
+	handle uint64
+	end    int64 // by the kernel's count
+}
+
 // noteAppend records a request's append to n. The caller holds mu.
-func (n *node) noteAppend(thread uint32, mayContinue bool) {
-	n.lastCaller = thread
+func (n *node) noteAppend(in *fuse.WriteIn, direct bool) {
+	n.lastPart = part{thread: in.Pid, handle: in.Fh, end: extentOf(in).End}
 	n.lastCall = callEnded
-	if mayContinue {
+	if mayContinue(in, direct) {
 		n.lastCall = callMayContinue
 	}
 }
+
+// notePositionedWrite is noteAppend for a write that may have had RWF_APPEND, and that a
+// save may follow before its call has ended. The caller holds n's lock.
+func (f *fileSystem) notePositionedWrite(n *node, in *fuse.WriteIn, direct bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if d := n.draft; d.mayBeAppends() && (direct || d.kept > 0 && !f.isLocked(n)) {
+		n.noteAppend(in, direct)
+	} else if n.lastCall == callMayContinue {
+		n.lastCall = callEnded
+	}
+}
+
+// followsLastPart reports whether a write may be the rest of a call at n's end.
+func (f *fileSystem) followsLastPart(n *node, in *fuse.WriteIn) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return n.lastCall == callMayContinue && n.lastPart == part{thread: in.Pid, handle: in.Fh, end: int64(in.Offset)}
+}
+
+// followsMovedPart reports whether, moreover, the earlier parts were saved behind another machine's
+// append. The kernel counts on from where it had put them. The caller holds n's lock.
+func (f *fileSystem) followsMovedPart(n *node, in *fuse.WriteIn) bool {
+	return n.draft == nil && int64(in.Offset) < f.infoOf(n).Size && f.followsLastPart(n, in)
+}
+
+// mayHaveAppends is hasAppends that also counts writes at the end.
+func (d *draft) mayHaveAppends() bool { return d.hasAppends() || d.mayBeAppends() }
 
 // noteBetweenCalls records that the kernel has locked n's inode for the mount's own call. The caller holds mu.
 func (n *node) noteBetweenCalls() {
@@ -83,7 +125,7 @@ func (f *fileSystem) noteCallEnded(n *node) {
 func (f *fileSystem) noteCloser(n *node, thread uint32) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n.lastCall == callMayContinue && thread != 0 && thread == n.lastCaller {
+	if n.lastCall == callMayContinue && thread != 0 && thread == n.lastPart.thread {
 		n.lastCall = callAwaitsSave
 	}
 }
@@ -199,7 +241,7 @@ func (f *fileSystem) unlockEndAfterCall(n *node, lock *client.Lock) {
 	}
 	defer f.showSaved(f.life, n)
 	_ = n.with(f.life, func() (err error) { // A failure is logged. If it lasts, close reports it.
-		if n.endLock == lock && n.draft != nil && n.draft.hasAppends() && !f.isRefused(n) {
+		if n.endLock == lock && n.draft != nil && n.draft.mayHaveAppends() && !f.isRefused(n) {
 			err = f.save(f.life, n)
 		}
 		if n.endLock == lock {

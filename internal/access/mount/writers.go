@@ -111,7 +111,7 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 		d.fences = appendNew(d.fences, l)
 	}
 	if isFirst && !by.mapped && len(d.holders)+len(d.employers) > 0 {
-		n.isLate = false // It begins under a later lock.
+		n.lateness = onTime // It begins under a later lock.
 	}
 	d.locked = d.locked || f.isLocked(n)
 	if d.locked || len(d.fences) > 0 {
@@ -148,6 +148,7 @@ type changeKind struct {
 	appends    bool
 	positioned bool
 	offset     int64 // at which it writes, or 0
+	goesOn     bool  // it may be the next part of a call: see followsLastPart
 	resizes    bool
 	size       int64 // that it sets, if it resizes
 }
@@ -165,7 +166,7 @@ func toSize(size uint64) changeKind {
 // admit takes n's lock for a request's change, once any draft that the change must not
 // share has been saved or dropped.
 func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error {
-	if kind.positioned && !authorOf(ctx).mapped {
+	if kind.positioned && !kind.goesOn && !authorOf(ctx).mapped {
 		f.noteCallEnded(n)
 	}
 	if kind != ofAttributes {

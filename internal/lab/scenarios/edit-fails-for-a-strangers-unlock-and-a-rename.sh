@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Alice edits a file. Bob rewrites it and renames its directory, and Alice closes last. Neither has a lock, so she wins.
 # But an unrelated program on her mount has locked another file meanwhile. CONTROL=1 leaves that out. FILE=1 renames the file.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'
