@@ -179,7 +179,10 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 				}
 			}
 		}
-		return f.withFreshPages(ctx, n, func() { fillAttr(n, &out.Attr) })
+		return f.withFreshPages(ctx, n, func() {
+			fillAttr(n, &out.Attr)
+			f.countUnshownGrowth(n, in, &out.Attr)
+		})
 	})
 }
 

@@ -84,6 +84,7 @@ type node struct {
 	lastPart   part // of that call
 
 	pages       pageState
+	passedEnd   passedEnd
 	kernelSize  sizeBounds
 	shrinkage   shrinkage
 	failedWrite failedWrite // the last, until the file is next changed
