@@ -47,7 +47,7 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h.appends = h.writes && flags&syscall.O_APPEND != 0
 	addsToContent := n.info.Size > 0 && flags&syscall.O_TRUNC == 0
 	n.family.isLog = n.family.isLog || h.appends
-	readsLog := !h.writes && flags&openExec == 0 && f.conn.MapsDirectFiles()
+	readsLog := !h.writes && n.family.isLog && flags&openExec == 0 && f.conn.MapsDirectFiles()
 	h.direct = h.appends || h.writes && !h.reads && addsToContent || readsLog
 	if h.reads {
 		f.noteNewReader(n)
