@@ -33,7 +33,7 @@ type handle struct {
 	appends bool
 	// direct is set if it appends, or was opened only to write to content that is there. Such a handle bypasses
 	// the kernel's pages, as the kernel would cut a write at their borders, and cannot know where it will land.
-	// So does a reader of a log of this mount's: see journal/reader-of-a-shrinking-log-gets-eio.md.
+	// So does a reader of what may be a log: see journal/reader-of-a-shrinking-log-gets-eio.md.
 	direct bool
 }
 
@@ -47,7 +47,7 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h.appends = h.writes && flags&syscall.O_APPEND != 0
 	addsToContent := n.info.Size > 0 && flags&syscall.O_TRUNC == 0
 	n.family.isLog = n.family.isLog || h.appends
-	readsLog := !h.writes && n.family.isLog && flags&openExec == 0 && f.conn.MapsDirectFiles()
+	readsLog := !h.writes && n.mayBeLog() && flags&openExec == 0 && f.conn.MapsDirectFiles()
 	h.direct = h.appends || h.writes && !h.reads && addsToContent || readsLog
 	if h.reads {
 		f.noteNewReader(n)
@@ -70,6 +70,11 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	if h.direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
+}
+
+// mayBeLog reports whether anybody has appended to n's file, or that is empty, so that a reader can only be waiting for more. The caller holds mu.
+func (n *node) mayBeLog() bool {
+	return n.family.isLog || n.info.Size == 0 || saveCountsOf(&n.info).Appends > 0
 }
 
 // savesAtClose reports whether closing a handle must save its file. One that cannot
