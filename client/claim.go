@@ -36,7 +36,7 @@ func (r *Root) Claim(ctx context.Context, claim Claim) error {
 func (r *Root) claim(ctx context.Context, claim Claim) error {
 	c := r.client
 	mayStay := func(*format.Device) bool { return claim == BesideOthers }
-	on, err := r.reachServers(ctx, mayStay)
+	on, err := r.reachServers(ctx, Head{}, mayStay)
 	if err != nil {
 		return err
 	}
@@ -81,22 +81,22 @@ func (r *Root) isInOffice() bool {
 }
 
 // reachServers returns a client that is on the servers' history: the device's own, or its successor if it has
-// an alarm, which the caller must close. If that history lacks the device, it first takes office there.
-func (r *Root) reachServers(ctx context.Context, mayStay func(*format.Device) bool) (*Client, error) {
-	on, err := r.client.onServers(ctx)
+// stopped, which the caller must close. If that history lacks the device, it first takes office there.
+func (r *Root) reachServers(ctx context.Context, trusted Head, mayStay func(*format.Device) bool) (*Client, error) {
+	on, err := r.client.onServers(ctx, trusted)
 	if !errors.Is(err, ErrNotEnrolled) {
 		return on, err
 	}
 	if err := r.enrolItself(ctx, mayStay); err != nil {
 		return nil, err
 	}
-	return r.client.onServers(ctx)
+	return r.client.onServers(ctx, trusted)
 }
 
-func (c *Client) onServers(ctx context.Context) (*Client, error) {
-	alarmed, err := c.alarmed(ctx)
-	if alarmed {
-		return c.successor(ctx)
+func (c *Client) onServers(ctx context.Context, trusted Head) (*Client, error) {
+	isStopped, err := c.isStopped(ctx)
+	if isStopped {
+		return c.successor(ctx, trusted)
 	}
 	return c, err
 }

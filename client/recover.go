@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -35,30 +36,41 @@ type Recovery struct {
 	Unacknowledged int
 }
 
-// Recover ends an alarm, if the root keys have since signed a head to go on
-// from, in [Client.Resume]. It returns nil if there is no alarm. No other call
+// Recover ends an alarm, or a stop at lost history, if the root keys have since signed a head to go on
+// from, in [Client.Resume]. It returns nil if there is neither. No other call
 // may be under way, and Views, Files and Infos from before are of no more use.
 func (c *Client) Recover(ctx context.Context) (*Recovery, error) {
 	if c.keys.token != nil {
 		return nil, fail("recover", "", because(ErrPermission, "a job cannot recover: run it again under a new token"))
 	}
-	alarmed, err := c.alarmed(ctx)
-	if !alarmed {
+	if isStopped, err := c.isStopped(ctx); !isStopped {
 		return nil, fail("recover", "", err)
 	}
-	if _, _, err := c.device.Resumption(ctx); err != nil {
-		return nil, refuseRecovery(err)
+	r, err := c.recover(ctx)
+	switch {
+	case !errors.Is(err, ErrNoResume):
+		return r, fail("recover", "", err)
+	case c.Status().Alarm == nil: // nothing shows a lie
+		why := strings.TrimPrefix(err.Error(), ErrNoResume.Error()+": ")
+		return nil, fail("recover", "", fmt.Errorf("%w, and %s", ErrLostHistory, why))
 	}
-	next, err := c.successor(ctx)
+	return nil, &Error{Op: "recover", Kind: ErrTampering, Err: err}
+}
+
+func (c *Client) recover(ctx context.Context) (*Recovery, error) {
+	allowed, _, err := c.device.Resumption(ctx)
 	if err != nil {
-		return nil, fail("recover", "", err)
+		return nil, err
+	}
+	next, err := c.successor(ctx, Head(allowed.Settings.Resume))
+	if err != nil {
+		return nil, err
 	}
 	defer next.device.Close(ctx)
 	if err := c.checkNothingIsOpen(ctx, next); err != nil {
-		return nil, refuseRecovery(err)
+		return nil, err
 	}
-	r, err := c.succeed(ctx, next)
-	return r, refuseRecovery(err)
+	return c.succeed(ctx, next)
 }
 
 // checkNothingIsOpen fails if the rule of a private or protected directory was cut off, and no administrator has seen to it.
@@ -93,23 +105,16 @@ func (c *Client) checkNothingIsOpen(ctx context.Context, next *Client) error {
 	return nil
 }
 
-func refuseRecovery(err error) error {
-	if errors.Is(err, ErrNoResume) {
-		return &Error{Op: "recover", Kind: ErrTampering, Err: err}
-	}
-	return fail("recover", "", err)
-}
-
-// alarmed asks the servers first, since the device may not have noticed yet.
-func (c *Client) alarmed(ctx context.Context) (bool, error) {
+// isStopped reports whether the device has an alarm or is stranded. It asks the servers first, since the device may not have noticed yet.
+func (c *Client) isStopped(ctx context.Context) (bool, error) {
 	_, err := c.freshPolicy(ctx)
-	return c.Status().Alarm != nil, err
+	return c.Status().Alarm != nil || errors.Is(err, device.ErrStranded), err
 }
 
 // successor returns a client, good only for the policy and audits, that has
-// this one's key and none of its memory.
-func (c *Client) successor(ctx context.Context) (*Client, error) {
-	d, err := c.device.Successor(ctx)
+// this one's key and none of its memory. It passes lost history only by way of a trusted head, which may be zero.
+func (c *Client) successor(ctx context.Context, trusted Head) (*Client, error) {
+	d, err := c.device.Successor(ctx, format.Head(trusted))
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,8 @@ func ParseHead(text string) (Head, error) {
 	return Head{Size: n, Root: format.Hash(hash)}, nil
 }
 
-// A Survey describes the history that the servers show now, audited.
+// A Survey describes the history that the servers show now, audited. If no device
+// can get past what they have lost, nothing is audited, and From is the size of Head.
 type Survey struct {
 	Audited
 	// Own reports whether it extends the one that this device has accepted.
@@ -53,7 +54,7 @@ func (c *Client) Survey(ctx context.Context, progress func()) (*Survey, error) {
 // Survey is [Client.Survey].
 func (r *Root) Survey(ctx context.Context, progress func()) (s *Survey, err error) {
 	c := r.client
-	err = r.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) (err error) {
+	err = r.onServersHistory(ctx, Head{}, progress, func(on *Client, auditor *Auditor, audited Audited) (err error) {
 		s = &Survey{Audited: audited}
 		if s.Differences, err = c.differences(ctx, on); err != nil {
 			return err
@@ -66,20 +67,40 @@ func (r *Root) Survey(ctx context.Context, progress func()) (s *Survey, err erro
 		s.Own, err = on.device.HistoryContains(ctx, c.device.Head())
 		return err
 	})
+	if errors.Is(err, device.ErrStranded) {
+		s, err = c.glance(ctx)
+	}
 	return s, fail("survey", "", err)
 }
 
+// glance describes the servers' history without joining it. A successor that took it on trust would
+// vouch for it, and its seals would date it, before the administrator had chosen.
+func (c *Client) glance(ctx context.Context) (*Survey, error) {
+	g, err := c.device.Glance(ctx)
+	if err != nil {
+		return nil, err
+	}
+	branch, err := verify.CompareBranch(c.device.KnownPolicy(), c.device.KeptAmendments(), g.Amendments)
+	if err != nil {
+		return nil, err
+	}
+	differences := slices.Insert(describeBranch(branch), 0, "WARNING: "+errOnlyOnTrust.Error())
+	return &Survey{Audited: Audited{From: g.Head.Size, Head: Head(g.Head)}, Own: g.HoldsOwn, Differences: differences}, nil
+}
+
+var errOnlyOnTrust = because(ErrUnaudited, "the servers say that they have lost epochs which this device would have to replay, so their head can only be taken on trust")
+
 // onServersHistory audits what the servers show, and calls do with a client
-// that is on it: c itself, or its successor if c has an alarm.
-func (r *Root) onServersHistory(ctx context.Context, progress func(), do func(*Client, *Auditor, Audited) error) error {
+// that is on it: c itself, or its successor if c has stopped. trusted is as for successor.
+func (r *Root) onServersHistory(ctx context.Context, trusted Head, progress func(), do func(*Client, *Auditor, Audited) error) error {
 	c := r.client
-	if alarmed, err := c.alarmed(ctx); err != nil && !alarmed && !errors.Is(err, ErrNotEnrolled) {
+	if isStopped, err := c.isStopped(ctx); err != nil && !isStopped && !errors.Is(err, ErrNotEnrolled) {
 		return err
 	}
 	if !r.isInOffice() {
 		return errNotAdministrator
 	}
-	on, err := r.reachServers(ctx, r.mayStay)
+	on, err := r.reachServers(ctx, trusted, r.mayStay)
 	if err != nil {
 		return err
 	}
@@ -185,7 +206,11 @@ type Resumption struct {
 // asks them for the generation. Their signature holds until the policy is next amended.
 func (r *Root) Resume(ctx context.Context, choice Resumption, progress func()) (recovery *Recovery, err error) {
 	c := r.client
-	err = r.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) error {
+	var trusted Head
+	if choice.AcceptUnaudited {
+		trusted = choice.Head
+	}
+	err = r.onServersHistory(ctx, trusted, progress, func(on *Client, auditor *Auditor, audited Audited) error {
 		holds, err := on.device.HistoryContains(ctx, format.Head(choice.Head))
 		if err != nil {
 			return err
@@ -212,6 +237,13 @@ func (r *Root) Resume(ctx context.Context, choice Resumption, progress func()) (
 		}
 		return err
 	})
+	switch {
+	case !errors.Is(err, device.ErrStranded):
+	case choice.AcceptUnaudited:
+		err = because(ErrInvalid, "that head is not on the servers' history, or they have lost epochs after it: look at the history again")
+	default:
+		err = errOnlyOnTrust
+	}
 	return recovery, fail("resume", "", err)
 }
 
@@ -381,11 +413,11 @@ func (c *Client) failedAmendment(ctx context.Context, next *Client, branch *veri
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrLostHistory) {
 		return nil, err
 	}
 	// If c's history has used up that counter and lacks the amendment, then it failed there.
-	// The counter of one that has expired is unknown, and stays 0.
+	// The counter of one that has expired or is lost is unknown, and stays 0.
 	if counter > c.device.Vector().At(first.Signer.Slot()) {
 		return nil, nil
 	}
@@ -442,8 +474,7 @@ func groupNames(p *state.Policy, u *format.User) (names []string) {
 }
 
 // differences lists what holds under only one of two clients' policies.
-func (c *Client) differences(ctx context.Context, next *Client) (lines []string, err error) {
-	had := c.device.KnownPolicy()
+func (c *Client) differences(ctx context.Context, next *Client) ([]string, error) {
 	if next == c {
 		return nil, nil
 	}
@@ -451,13 +482,17 @@ func (c *Client) differences(ctx context.Context, next *Client) (lines []string,
 	if err != nil {
 		return nil, err
 	}
+	return describeBranch(branch), nil
+}
+
+func describeBranch(branch *verify.Branch) (lines []string) {
 	for _, id := range branch.UnauthorizedAdmins {
 		lines = append(lines, fmt.Sprintf("WARNING: it was amended by %s, whom this device knows as no administrator: check the files too", branch.Current.DeviceName(id)))
 	}
 	if branch.Damage != "" {
 		lines = append(lines, "WARNING: it cannot be resumed, because "+branch.Damage)
 	}
-	before, after := facts(had), facts(branch.Current)
+	before, after := facts(branch.Known), facts(branch.Current)
 	for fact := range before {
 		if !after[fact] {
 			lines = append(lines, "no longer: "+fact)
@@ -469,7 +504,7 @@ func (c *Client) differences(ctx context.Context, next *Client) (lines []string,
 		}
 	}
 	slices.Sort(lines)
-	return lines, nil
+	return lines
 }
 
 func facts(p *state.Policy) map[string]bool {

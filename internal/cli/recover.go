@@ -45,8 +45,9 @@ administrator has amended that history, it also shuts out every device that this
 device does not know. It refuses if what he did cannot safely be undone.
 
 It refuses if the early history has expired on the word of keys that this device
-has reason to doubt, since the files could then be forged. If you have restored a
-backup of your own, or have checked the files, give --accept-unaudited.
+has reason to doubt, or if the servers have lost epochs, since the files could then
+be forged. If you have restored a backup of your own, or have checked the files,
+give --accept-unaudited.
 
 It refuses if a private or protected directory has lost its rule, and holds files
 or is gone, since only an empty one can get such a rule. So it does if a directory
@@ -83,7 +84,7 @@ recovers.`,
 	}
 	keys.addTo(cmd)
 	// For the gains of these two, and why they are off, see Client.ResumeUnaudited and client.AcceptLostRules.
-	cmd.Flags().BoolVar(&choice.AcceptUnaudited, "accept-unaudited", false, "go on from a history whose expired part may be forged")
+	cmd.Flags().BoolVar(&choice.AcceptUnaudited, "accept-unaudited", false, "go on from a history whose expired or lost part may be forged")
 	cmd.Flags().BoolVar(&choice.AcceptLostRules, "accept-lost-rules", false, "go on although a directory is no longer private or protected, or is scratch again")
 	return cmd
 }
@@ -97,8 +98,12 @@ func (a *app) survey(ctx context.Context, _ *client.Client, root *client.Root) e
 	if s.Own {
 		own = "It holds all that this device has seen."
 	}
-	a.say("The servers' history passes an audit from epoch %d to %d. %s", s.From, s.Head.Size, own)
-	a.sayHorizon(s.Audited)
+	if s.From == s.Head.Size && len(s.Daters) == 0 {
+		a.say("NOT AUDITED: the servers' history, up to epoch %d. %s", s.Head.Size, own)
+	} else {
+		a.say("The servers' history passes an audit from epoch %d to %d. %s", s.From, s.Head.Size, own)
+		a.sayHorizon(s.Audited)
+	}
 	a.sayDifferences(s.Differences)
 	a.say("To go on from it, give its head to 'forkguard resume':")
 	_, err = fmt.Fprintln(a.stdout, s.Head)

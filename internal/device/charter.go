@@ -60,11 +60,16 @@ func (d *Device) AmendmentsAsBearer(ctx context.Context, h *format.Charter) ([]f
 	asker := d.archiveOnlyTwin()
 	asker.history.archive.credential = h
 	defer asker.history.archive.drop(nil)
-	all, err := callArchive(ctx, &asker.history, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
+	return asker.history.latestAmendments(ctx)
+}
+
+// latestAmendments returns all that the servers show, if each follows the one before.
+func (hi *history) latestAmendments(ctx context.Context) ([]format.Amendment, error) {
+	all, err := callArchive(ctx, hi, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
 		if len(*all) == 0 {
 			return errors.New("the node sent no amendment")
 		}
-		policy, err := verify.OldPolicy(*all, d.config.FS, (*all)[len(*all)-1].Hash())
+		policy, err := verify.OldPolicy(*all, hi.config.FS, (*all)[len(*all)-1].Hash())
 		if err == nil && policy.Number+1 != uint64(len(*all)) {
 			err = fmt.Errorf("%w: an amendment came twice", verify.ErrProof)
 		}

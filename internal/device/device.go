@@ -47,6 +47,9 @@ type Config struct {
 	LatestInvitation func() (InvitedNodes, error)
 	Charter          *format.Charter // of that invitation, if it had one
 
+	isSuccessor bool
+	chosenHead  format.Head // that a successor may trust, or zero
+
 	Endpoint *wire.Endpoint
 	Window   int // updates in flight; the default is 64
 	// NeverShed is as in client.Options.
@@ -108,7 +111,7 @@ func Open(c Config) (*Device, error) {
 	}
 	d := newDevice(c)
 	d.verifier = verify.Client{
-		Key: c.Key, Job: c.Job, NoVouches: c.NoVouches, Async: runInBackground,
+		Key: c.Key, Job: c.Job, NoVouches: c.NoVouches, Async: runInBackground, IsSuccessor: c.isSuccessor,
 		InvitedNodes: c.Nodes, LearnedCharter: readCharter(c.Dir, c.Charter), KeptTrails: d.keptTrails,
 	}
 	d.instance = nonce()

@@ -227,7 +227,7 @@ func (sc *spotChecker) advancePick(p *pick, end uint64) {
 		return
 	}
 	err = sc.raiseIfAlarm(err)
-	explained := errors.Is(err, ErrTampering) || errors.Is(err, ErrClock) || errors.Is(err, ErrNotEnrolled)
+	explained := errors.Is(err, ErrTampering) || errors.Is(err, ErrClock) || errors.Is(err, ErrNotEnrolled) || errors.Is(err, ErrStranded)
 	if explained && sc.fatal == nil && time.Until(p.due) < 0 {
 		sc.failAll(err) // rather than leave those who wait for it to time out
 	}
@@ -239,6 +239,7 @@ func (sc *spotChecker) spotCheck(ctx context.Context, p *pick, from, to uint64) 
 	sc.mu.Lock()
 	head := *sc.verifier.SignedHead()
 	accepted := sc.verifier.Size()
+	chosen := max(sc.verifier.Policy.Settings.Resume.Size, sc.config.chosenHead.Size)
 	sc.mu.Unlock()
 	if to > accepted { // an earlier run wrote down the pick, and crashed before its head was on disk
 		return 0, errors.New("the head has yet to cover the pick")
@@ -261,6 +262,10 @@ func (sc *spotChecker) spotCheck(ctx context.Context, p *pick, from, to uint64) 
 		return 0, alarm
 	case errors.Is(err, wire.ErrExpired):
 		return sc.horizonAfter(ctx, from)
+	case errors.Is(err, ErrLostHistory) && from < chosen: // an administrator answers for those
+		return chosen, nil
+	case errors.Is(err, ErrLostHistory):
+		return 0, ErrStranded
 	case err != nil:
 		return 0, err
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -19,12 +20,15 @@ const pausedFile = "paused"
 
 // Successor starts one, and has it take over the device's counter as the
 // servers' history has it. The caller closes it, or gives it to Succeed.
-func (d *Device) Successor(ctx context.Context) (*Device, error) {
+// If lost history is in its way, it takes the chosen head on trust, unless that is zero.
+func (d *Device) Successor(ctx context.Context, chosen format.Head) (*Device, error) {
 	if err := d.mayLeave(); err != nil {
 		return nil, err
 	}
 	c := d.config
 	c.Dir = filepath.Join(c.Dir, successorDir)
+	c.isSuccessor = true
+	c.chosenHead = chosen
 	c.OnAlarm = nil
 	c.Logger = slog.New(slog.DiscardHandler)
 	c.Invited = nil // it may name the branch that is being left

@@ -73,7 +73,7 @@ type Reply struct {
 	Reads   []ReadReceipt
 	Saves   []SaveReceipt
 	// Latest is the device's last structure, if it is not one that the client
-	// knows: its home was restored from a backup, or copied.
+	// knows: its home was restored from a backup, or copied. If it is lost, a successor with a trusted head gets only its counter, unsigned.
 	Latest *format.Structure
 	// Competing may come with Latest, to show that the client's structures from some
 	// counter on are not in the history.

@@ -172,6 +172,11 @@ type Client struct {
 	// Stored is the newest head that is on the device's disk, with its window. It is the view of
 	// reads. Servers can order a read as a release, and must not be able to take the device back behind it.
 	Stored format.Head
+	// Trusted, unless nil, is a head that needs no vouch: one that the root keys have signed, or are about to.
+	// It is the only way past lost history, and is set only for a memory that has had no result yet.
+	Trusted *format.Head
+	// IsSuccessor means that this memory is to replace one with the same key.
+	IsSuccessor bool
 	// InvitedNodes judge notes until the device has met its invitation.
 	InvitedNodes []format.Node
 	// LearnedCharter, if not nil, is from elsewhere than the history: see Charter.

@@ -88,8 +88,17 @@ func (k *check) signedByThisDevice(s *format.Structure, h format.Hash) bool {
 
 // adopt goes on from a structure that another copy of this device signed.
 func (k *check) adopt(latest *format.Structure) error {
-	h := latest.Hash()
-	if !k.signedByThisDevice(latest, h) {
+	s, err := k.openHead()
+	if err != nil {
+		return err
+	}
+	var w merkle.Walk
+	h := s.Device(&w, k.Device).Last
+	switch {
+	case w.Err() == nil && k.takesBareCounter(latest):
+	case latest.Hash() != h:
+		return badProof("a structure said to be this device's latest is not in the state")
+	case !k.signedByThisDevice(latest, h):
 		return badProof("a structure said to be this device's is not")
 	}
 	fitsVector := k.Job != nil || latest.Counter == k.VectorCheckpoint.Vector.At(k.Device.Slot())
@@ -98,14 +107,6 @@ func (k *check) adopt(latest *format.Structure) error {
 	}
 	if slices.ContainsFunc(k.Pending, func(op *Op) bool { return op.Hash == h }) {
 		return badProof("a pending structure was passed off as another's")
-	}
-	s, err := k.openHead()
-	if err != nil {
-		return err
-	}
-	var w merkle.Walk
-	if s.Device(&w, k.Device).Last != h {
-		return badProof("a structure said to be this device's latest is not in the state")
 	}
 	rival := k.reply.Competing
 	if rival != nil && !k.historyHolds(rival) {
@@ -125,6 +126,14 @@ func (k *check) adopt(latest *format.Structure) error {
 	k.MustDeclare = true
 	k.OthersRenamed = k.Size() // nothing shows what the other copy did
 	return nil
+}
+
+// takesBareCounter reports whether the state's word is enough for a structure that is lost. That needs
+// a successor that has signed nothing but seals, since a false counter could otherwise disown an update.
+func (k *check) takesBareCounter(latest *format.Structure) bool {
+	isMore := func(op *Op) bool { return !op.IsPlainSeal() }
+	isBare := latest.Signature == format.Signature{}
+	return isBare && k.Trusted != nil && k.IsSuccessor && k.Settled == 0 && !slices.ContainsFunc(k.Pending, isMore)
 }
 
 // historyHolds reports whether r is this device's structure, and in the history.

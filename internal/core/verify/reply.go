@@ -281,6 +281,9 @@ func (k *check) jump() error {
 	if len(r.Attestations) > 0 {
 		return k.jumpToHorizon()
 	}
+	if k.Trusted != nil && k.history.Head() == *k.Trusted {
+		return nil
+	}
 	if len(r.Steps) > 0 && (k.NoVouches || !k.vouched()) {
 		return badProof("too few users vouch for the head")
 	}

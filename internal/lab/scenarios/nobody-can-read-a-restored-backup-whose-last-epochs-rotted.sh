@@ -2,7 +2,6 @@
 # history.md: a restore takes all that is left of a damaged ledger, and lost epochs do not affect the present files. alarms.md: "resume
 # --accept-unaudited" goes on past them. Four bytes rot in each table of a backup in turn. Whenever the restore succeeds, somebody
 # must be able to read the present file, if need be after a resume. CONTROL=1: no rot.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $2 >/dev/null; }

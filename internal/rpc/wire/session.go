@@ -60,6 +60,10 @@ type Hello struct {
 	// Slot is a job's. With KeepsSlot it has structures pending or holds there, and takes no other.
 	Slot      format.DeviceID
 	KeepsSlot bool
+	// Trusted, unless nil, is a head that it accepts with no vouch, since history before that is lost.
+	Trusted *format.Head
+	// IsSuccessor lets it take over a counter whose structure is lost, if it has such a head.
+	IsSuccessor bool
 }
 
 func (h *Hello) Code(c *codec.Coder) {
@@ -68,8 +72,13 @@ func (h *Hello) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Accepted)
 	codec.Uint(c, &h.VectorSize)
 	codec.Uint(c, &h.TallySize)
-	c.Flags(&h.NoVouches, &h.KeepsSlot)
+	trusts := h.Trusted != nil
+	c.Flags(&h.NoVouches, &h.KeepsSlot, &trusts)
 	codec.Uint(c, &h.Slot)
+	if trusts {
+		codec.Option(c, &h.Trusted)
+		c.Bool(&h.IsSuccessor)
+	}
 }
 
 // A Request is a signed structure with what goes along unsigned.
@@ -181,6 +190,7 @@ const (
 	Busy                      // other nodes have more time: try one of them
 	NotEnrolled               // the policy does not know the device, or has revoked it
 	BadRequest
+	LostHistory // the device would have to pass epochs that no node has
 )
 
 // SessionRefusal ends a session. Nothing proves that it is true.

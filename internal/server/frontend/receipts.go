@@ -106,9 +106,9 @@ func (s *session) awaitsAnswer() bool {
 // reach returns the size that the client can accept without replaying.
 func (s *session) reach() uint64 {
 	if s.noVouches {
-		return s.cursor.Size
+		return max(s.cursor.Size, s.trustedSize)
 	}
-	return max(s.cursor.Size, s.frontend.vouched.Size)
+	return max(s.cursor.Size, s.trustedSize, s.frontend.vouched.Size)
 }
 
 // dropStaleReceipts forgets those whose policy the client will have left behind, or whose state has expired.

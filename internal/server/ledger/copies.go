@@ -26,6 +26,11 @@ func (b *replyBuilder) latest() error {
 		return w.Err()
 	}
 	e, i, err := b.Find(b.old.Device, counter)
+	if errors.Is(err, ErrLost) && b.old.TakesBareCounter {
+		b.Latest = &format.Structure{Device: b.old.Device, Op: format.OpSeal}
+		b.Latest.Counter = counter
+		return nil
+	}
 	if err == nil {
 		b.Latest = &e.Counted[i].Structure
 	}
