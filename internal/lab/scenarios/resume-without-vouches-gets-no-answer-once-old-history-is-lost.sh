@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A backup has one rotten block of cold history. On a device with "settings vouches no", "resume" then ends in "no answer from the
-# servers", which are all ready, and never gets as far as --accept-unaudited. So does such a colleague's "recover". CONTROL=1: nothing rots.
+# A backup has one rotten block of cold history. An administrator with "settings vouches no" must still be able to resume with
+# --accept-unaudited, and such a colleague to recover. CONTROL=1: nothing rots.
 . "$(dirname "$0")/rotten-history.bash"
 ada settings vouches no >/dev/null && as carol settings vouches no >/dev/null || exit 2
 save late; as carol ls / >/dev/null || exit 2
