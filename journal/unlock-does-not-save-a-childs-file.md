@@ -16,6 +16,5 @@ Instead an edit that is unsaved when an exclusive lock is released counts as lat
 changed the same bytes, or replaced the file, under a lock or an exclusive lease. Other bytes are merged as before. The mount cannot see a mapping's dirty pages, so those are late if their descriptor was open at such an unlock.
 
 **Cost.** The next holder still reads the file without the worker's edit, and only the worker hears of it. A true stranger gets `EIO` too, where the last `close` used to win.
-So does one whose file was rewritten and renamed under no lock, since a path's history ends at a rename (`edit-fails-for-a-strangers-unlock-and-a-rename` is expected to fail). Letting it win would also replace a holder's rewrite.
 
 **Tests.** The scenarios `unlock-does-not-save-a-childs-file` and `unlock-does-not-save-an-unrelated-workers-file`, and `TestAnEditThatOutlivesALockUndoesNothingOfTheNextHolders`.
