@@ -48,6 +48,9 @@ type Config struct {
 	Charter          *format.Charter // of that invitation, if it had one
 	InviterDates     verify.InviterDates
 
+	isSuccessor bool
+	chosenHead  format.Head // that a successor may trust, or zero
+
 	Endpoint *wire.Endpoint
 	Window   int // updates in flight; the default is 64
 	// NeverShed is as in client.Options.
@@ -109,7 +112,7 @@ func Open(c Config) (*Device, error) {
 	}
 	d := newDevice(c)
 	d.verifier = verify.Client{
-		Key: c.Key, Job: c.Job, NoVouches: c.NoVouches, Async: runInBackground,
+		Key: c.Key, Job: c.Job, NoVouches: c.NoVouches, Async: runInBackground, IsSuccessor: c.isSuccessor,
 		InvitedNodes: c.Nodes, InviterDates: c.InviterDates, LearnedCharter: readCharter(c.Dir, c.Charter), KeptTrails: d.keptTrails,
 	}
 	d.instance = nonce()
