@@ -32,6 +32,7 @@ const (
 	KindRescue                             // Names: put on this node's disk those that are in its caches
 	KindSizes                              // Names -> Sizes: how large are those on this node's disk? It is no use of them.
 	KindSeesProbe                          // format.Hash -> Presence: is the caller's probe in this node's object store?
+	KindEndpoint                           // -> format.Hash: of the endpoint of this node's object store
 )
 
 const (

@@ -365,11 +365,11 @@ func (c *Counter) Rescue(ctx context.Context, hs []format.Hash) {
 func (s *Store) rescue(names blockrpc.Names) {
 	var found []pack.Block
 	for _, name := range names {
-		block, isLeft := s.Peek(name.Hash)
-		if !isLeft {
-			block, isLeft = s.fromFormerPlace(s.ctx, name.Hash)
+		block, err := s.peek(name.Hash, nil)
+		if err != nil {
+			block, err = s.fromFormerPlace(s.ctx, name.Hash)
 		}
-		if isLeft {
+		if err == nil {
 			found = append(found, pack.Block{Hash: name.Hash, Data: block, Used: time.Now()})
 		}
 	}

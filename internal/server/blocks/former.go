@@ -1,61 +1,130 @@
 package blocks
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
 // The first node to get S3 has no other to compare its settings with, and may confirm saves into the wrong place.
-// So a node remembers each place that it has had, and looks there for a block that is nowhere else. A count then puts it back.
+// So a node remembers each place that it has used, and looks there for a block that is nowhere else. A count then puts it back.
+// It also leaves a stamp in each, by which it knows a store that has only moved.
 
-// A place has no endpoint, since a node contacts only the one that it is given.
-type place struct{ Bucket, Prefix string }
+type place struct {
+	Bucket, Prefix string
+	Endpoint       string        // if empty, the present one
+	Node           format.NodeID // since an endpoint may mean another store on another machine
+}
 
-// recordPlace notes the node's present place, and returns the former ones.
-func (s *Store) recordPlace() (former []*bucket.Bucket, err error) {
-	places, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, "places"))
+// record returns the place as it is kept on disk. Its hash names the stamp.
+func (p place) record() pack.Block {
+	data, _ := json.Marshal(p)
+	return pack.Block{Hash: format.BlockHash(data), Data: data}
+}
+
+type formerPlace struct {
+	place
+	store *bucket.Bucket
+}
+
+// places are those that a node has used.
+type places struct {
+	former     []formerPlace
+	recording  sync.Mutex
+	hasPresent atomic.Bool
+}
+
+func (s *Store) presentPlace() place { return place{s.S3.Bucket, s.S3.Prefix, s.S3.Endpoint, s.Self} }
+
+func (s *Store) placesDir() string { return s.fs.PathJoin(s.Dir, "places") }
+
+func (s *Store) loadPlaces() (_ *places, err error) {
+	records, err := pack.Open(s.fs, s.placesDir())
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, places.Close()) }()
-	present, _ := json.Marshal(place{s.S3.Bucket, s.S3.Prefix})
-	name := format.BlockHash(present)
-	for info := range places.All() {
+	defer func() { err = errors.Join(err, records.Close()) }()
+	used := new(places)
+	for info := range records.All() {
 		var p place
-		if data, _ := places.Get(info.Hash); info.Hash == name || json.Unmarshal(data, &p) != nil {
+		if data, _ := records.Get(info.Hash); json.Unmarshal(data, &p) != nil {
 			continue
 		}
+		p.Endpoint = cmp.Or(p.Endpoint, s.S3.Endpoint)
 		config := s.S3.Config
-		config.Bucket, config.Prefix = p.Bucket, p.Prefix
+		config.Endpoint, config.Bucket, config.Prefix = p.Endpoint, p.Bucket, p.Prefix
+		if config == s.S3.Config {
+			continue
+		}
 		b, err := bucket.New(config)
 		if err != nil {
 			return nil, err
 		}
-		s.Logger.Warn("this node has had another bucket or prefix; delete what is there once 'cluster lost' finds no block lost", "bucket", p.Bucket, "prefix", p.Prefix)
-		former = append(former, b)
+		s.Logger.Warn("this node has used another endpoint, bucket or prefix, and may still read from there; once 'cluster lost' finds no block lost, stop the node and delete the folder",
+			"endpoint", p.Endpoint, "bucket", p.Bucket, "prefix", p.Prefix, "folder", s.placesDir())
+		used.former = append(used.former, formerPlace{p, b})
 	}
-	if places.Has(name) {
-		return former, nil
-	}
-	if err := places.Put([]pack.Block{{Hash: name, Data: present}}); err != nil {
-		s.Logger.Warn("cannot record this node's bucket and prefix", "error", err)
-	}
-	return former, nil
+	used.hasPresent.Store(records.Has(s.presentPlace().record().Hash))
+	return used, nil
 }
 
-func (s *Store) fromFormerPlace(ctx context.Context, h format.Hash) (block []byte, found bool) {
-	if s.remote == nil {
-		return nil, false
+// recordPlace stamps the store first, so that the node remembers none that it has never reached.
+func (s *Store) recordPlace(ctx context.Context) error {
+	used := s.remote.places
+	if used.hasPresent.Load() {
+		return nil
 	}
-	for _, b := range s.remote.former {
-		if block, err := b.Get(ctx, h); err == nil {
-			return block, true
+	present := s.presentPlace().record()
+	if err := s.remote.AddStamp(ctx, present.Hash); err != nil {
+		return err
+	}
+	used.recording.Lock()
+	defer used.recording.Unlock()
+	if used.hasPresent.Load() {
+		return nil
+	}
+	records, err := pack.Open(s.fs, s.placesDir())
+	if err == nil {
+		err = errors.Join(records.Put([]pack.Block{present}), records.Close())
+	}
+	if err != nil { // uploads must go on, as they are what empties a full disk
+		s.Logger.Warn("cannot record this node's endpoint, bucket and prefix", "error", err)
+	}
+	used.hasPresent.Store(err == nil)
+	return nil
+}
+
+// fromFormerPlace fails with ErrNotFound only if no such place can have the block.
+func (s *Store) fromFormerPlace(ctx context.Context, h format.Hash) ([]byte, error) {
+	if s.remote == nil {
+		return nil, ErrNotFound
+	}
+	failure := ErrNotFound
+	for _, p := range s.remote.places.former {
+		hasMoved, err := s.remote.HasStamp(ctx, p.record().Hash)
+		if err != nil {
+			return nil, err
+		}
+		if hasMoved && p.Endpoint != s.S3.Endpoint {
+			continue
+		}
+		block, err := p.store.Get(ctx, h)
+		if err == nil {
+			return block, nil
+		}
+		isAbsent := errors.Is(err, ErrNotFound) || errors.Is(err, blockrpc.ErrCorrupt) || errors.Is(err, bucket.ErrNoBucket)
+		if !isAbsent && !hasMoved {
+			failure = fmt.Errorf("looking in the former bucket %s at %s: %w", p.Bucket, p.Endpoint, err)
 		}
 	}
-	return nil, false
+	return nil, failure
 }

@@ -3,7 +3,7 @@ package blocks
 import (
 	"context"
 	"fmt"
-	"time"
+	"strings"
 
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
@@ -11,14 +11,34 @@ import (
 // An object store outlives any node's disk, and anybody with its keys can name it. So each
 // history that keeps blocks there records its head there, and a node sweeps only if its
 // own history holds every head that is recorded. Otherwise it does not know what is live.
-// A restored copy holds the head of an idle original, so it also waits until that has ceased to record it.
+// A restored or rebuilt copy may hold the head of its original. Only the operator knows whether that is lost or just stopped,
+// so no cluster removes or passes over the record of another.
 
-const (
-	// recordEvery is how many rests pass between records.
-	recordEvery = 10
-	// Another cluster is taken to run until it has missed this many.
-	missedRecords = 6
-)
+// recordEvery is how many rests pass between records.
+const recordEvery = 10
+
+// undecidedCluster is in the records of a node that has not been in touch with a majority since it started.
+// After a restore it may yet take another id. No cluster has this one, since ids are odd or zero.
+const undecidedCluster = 2
+
+// clusterToRecord returns the id for a record that is written now.
+func (s *Store) clusterToRecord() uint64 {
+	if s.CutOff == nil || !s.CutOff() {
+		s.remote.hasServed.Store(true)
+	}
+	if s.remote.hasServed.Load() {
+		return s.Cluster
+	}
+	return undecidedCluster
+}
+
+// recordAgain also notes the place of a node that uploads nothing, and may have done so under an earlier release.
+func (s *Store) recordAgain() {
+	s.RecordHead(s.ctx)
+	if s.remote.hasServed.Load() && s.checkSameStore() == nil {
+		s.recordPlace(s.ctx)
+	}
+}
 
 // RecordHead notes this node's head in the object store, if there is one. That
 // happens by itself from time to time, so a failure only leaves an older record.
@@ -42,7 +62,7 @@ func (s *Store) record(ctx context.Context) error {
 		return err
 	}
 	for _, r := range records {
-		if r.FS != latest.FS || r.Cluster != latest.Cluster || r.Head.Size >= latest.Head.Size {
+		if r.FS != latest.FS || isOfAnother(r, latest.Cluster) || r.Head.Size >= latest.Head.Size {
 			continue
 		}
 		held, err := s.History.Holds(r.Head)
@@ -56,12 +76,16 @@ func (s *Store) record(ctx context.Context) error {
 	return nil
 }
 
+func isOfAnother(r bucket.Record, cluster uint64) bool {
+	return r.Cluster != cluster && r.Cluster != undecidedCluster
+}
+
 func (s *Store) addRecord(ctx context.Context) (latest bucket.Record, added bool, err error) {
 	latest.FS, latest.Head, err = s.History.Latest()
 	if err != nil {
 		return latest, false, err
 	}
-	latest.Cluster = s.Cluster
+	latest.Cluster = s.clusterToRecord()
 	last := s.remote.recorded.Load()
 	isNew := last == nil || *last != latest
 	if !isNew && s.CutOff != nil && s.CutOff() {
@@ -79,7 +103,13 @@ func (s *Store) recordFirst(ctx context.Context) error {
 	if err := s.checkSameStore(); err != nil {
 		return err
 	}
-	if s.History == nil || s.remote.recorded.Load() != nil {
+	if err := s.recordPlace(ctx); err != nil {
+		return err
+	}
+	if s.History == nil {
+		return nil
+	}
+	if last := s.remote.recorded.Load(); last != nil && last.Cluster == s.clusterToRecord() {
 		return nil
 	}
 	_, _, err := s.addRecord(ctx)
@@ -103,32 +133,19 @@ func (s *Store) checkOwner(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var foreign []string
 	for _, r := range records {
 		held, err := s.History.Holds(r.Head)
 		if err != nil {
 			return err
 		}
-		if r.FS != fs || !held {
-			return fmt.Errorf("the object store holds blocks of another file system, or of a history that this node does not have, "+
-				"so nothing is freed there; only if that history is given up for good, delete the object %s", s.remote.RecordKey(r))
+		if r.FS != fs || isOfAnother(r, s.Cluster) || !held {
+			foreign = append(foreign, s.remote.RecordKey(r))
 		}
-		if r.Cluster != s.Cluster {
-			if err := s.succeed(ctx, r); err != nil {
-				return err
-			}
-		}
+	}
+	if len(foreign) > 0 {
+		return fmt.Errorf("the object store holds blocks of another file system, of the cluster from before a restore or rebuild, or of a history that this node does not have, "+
+			"so nothing is freed there; only if that is given up for good, delete the object %s", strings.Join(foreign, " and "))
 	}
 	return nil
-}
-
-// succeed removes the record of a cluster whose history this one holds, or fails if that may still run.
-func (s *Store) succeed(ctx context.Context, r bucket.Record) error {
-	skew, err := s.remote.Skew(ctx, s.Self)
-	if err != nil {
-		return err
-	}
-	if time.Since(r.Written.Add(-skew)) < missedRecords*recordEvery*s.timing.repairGap {
-		return fmt.Errorf("another cluster of this file system has just used the object store, so nothing is freed there until that has stopped: see the object %s", s.remote.RecordKey(r))
-	}
-	return s.remote.RemoveRecord(ctx, r)
 }

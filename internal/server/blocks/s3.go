@@ -30,11 +30,12 @@ type remote struct {
 	cache    *pack.Store
 	receipts *pack.Store // the outbox's
 	trash    localTrash
-	former   []*bucket.Bucket              // see recordPlace
+	places   *places
 	failing  atomic.Bool                   // from when offloading fails until any upload works
 	putTime  atomic.Int64                  // what the upload of a small block has lately taken
 	recorded atomic.Pointer[bucket.Record] // the last that this node wrote
 
+	hasServed  atomic.Bool // see clusterToRecord
 	comparison storeComparison
 	lookFailed atomic.Pointer[time.Time] // see isMissingThere
 
@@ -45,7 +46,7 @@ type remote struct {
 const requestsAtOnce = 16
 
 func (s *Store) openRemote(b *bucket.Bucket) error {
-	former, err := s.recordPlace()
+	places, err := s.loadPlaces()
 	if err != nil {
 		return err
 	}
@@ -62,7 +63,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 		return errors.Join(err, cache.Close(), receipts.Close())
 	}
 	s.outbox.load(receipts)
-	s.remote = &remote{Bucket: b, former: former, cache: cache, receipts: receipts, trash: localTrash{Store: trash}, directUploads: semaphore.NewWeighted(directUploads)}
+	s.remote = &remote{Bucket: b, places: places, cache: cache, receipts: receipts, trash: localTrash{Store: trash}, directUploads: semaphore.NewWeighted(directUploads)}
 	s.remote.trash.leaving = func() bool { return s.members.Load().leaving }
 	s.every(s.timing.repairGap, func() {
 		limit := cmp.Or(s.S3.CacheBytes, 10<<30)
@@ -73,7 +74,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 			s.Logger.Warn("could not trim the cache of blocks", "error", err)
 		}
 	})
-	s.every(recordEvery*s.timing.repairGap, func() { s.RecordHead(s.ctx) })
+	s.every(recordEvery*s.timing.repairGap, s.recordAgain)
 	s.every(recordEvery*s.timing.repairGap, s.restoreTrash)
 	s.every(compareEvery*s.timing.ping, s.compareStoresAgain)
 	return nil
@@ -102,8 +103,8 @@ func (s *Store) fetch(ctx context.Context, h format.Hash, loan *bufpool.Buffers)
 	if block, err := s.remote.trash.Get(h); err == nil {
 		return block, nil
 	}
-	if block, found := s.fromFormerPlace(ctx, h); found {
-		return block, nil
+	if block, err := s.fromFormerPlace(ctx, h); !errors.Is(err, ErrNotFound) {
+		return block, err
 	}
 	return nil, here
 }
@@ -198,8 +199,7 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	now := time.Now()
 	jump := now.Round(0).Sub(unusedSince.Round(0)) - now.Sub(unusedSince)
 	unusedSince = unusedSince.Add(jump.Truncate(time.Second) - s.timing.markError)
-	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince, Skew: skew}
-	sweep.DeleteLife = s.timing.deleteLife
+	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Live: live, UnusedSince: unusedSince, Skew: skew}
 	sweep.LocalTrash = &s.remote.trash
 	s.remote.trash.sweeping.Lock()
 	defer s.remote.trash.sweeping.Unlock()

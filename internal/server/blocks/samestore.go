@@ -15,12 +15,14 @@ import (
 
 // Owners drop their copies of a block once one of them has uploaded it. If that one was given another
 // endpoint, bucket or prefix, the block would go with it. So a node uses its object store only if it is that of most nodes.
+// Before its first use of a place, a node with another endpoint counts against it until a probe shows that they share a store.
 
 // compareEvery is how many pings pass between comparisons.
 const compareEvery = 4
 
 var (
 	errOtherStore = fmt.Errorf("%w: this node's endpoint, bucket or prefix is not that of most nodes", blockrpc.ErrBackend)
+	errUnproven   = fmt.Errorf("%w: most nodes have another endpoint, and cannot yet tell whether this one leads to the same store", blockrpc.ErrBackend)
 	errUncompared = fmt.Errorf("%w: no other node has said yet which store it uses", blockrpc.ErrBackend)
 )
 
@@ -29,6 +31,7 @@ type storeComparison struct {
 	mu       sync.Mutex
 	view     atomic.Pointer[membership] // whose nodes were asked
 	outvoted atomic.Bool
+	unproven atomic.Bool                // it would be outvoted, if each other endpoint that no probe has reached were another store
 	answered atomic.Bool                // by any node, since the start
 	probed   sync.Map                   // from a format.NodeID to its probeResult
 	shared   atomic.Pointer[membership] // the last in which another active node had S3
@@ -47,6 +50,14 @@ func (s *Store) storeName() format.Hash {
 	}
 	someKey := path.Join(s.S3.Prefix, "folder") // made like the bucket's keys, which keep a leading slash
 	return format.BlockHash([]byte(s.S3.Bucket + "\x00" + someKey))
+}
+
+// endpointName is zero without S3.
+func (s *Store) endpointName() format.Hash {
+	if s.S3 == nil {
+		return format.Hash{}
+	}
+	return format.BlockHash([]byte(s.S3.Endpoint))
 }
 
 // anotherHasS3 reports whether any node that answers has an object store.
@@ -87,6 +98,9 @@ func (s *Store) checkSameStore() error {
 	if c.outvoted.Load() {
 		return errOtherStore
 	}
+	if c.unproven.Load() && !s.remote.places.hasPresent.Load() {
+		return errUnproven
+	}
 	if s.isUncompared() {
 		return errUncompared
 	}
@@ -111,6 +125,7 @@ func (s *Store) compareStores() {
 	v, own := s.members.Load(), s.storeName()
 	var different, none atomic.Int64
 	sameName := make(chan format.Node, len(v.others))
+	var sameEndpoint sync.Map // a set of format.NodeID
 	var asking sync.WaitGroup
 	for _, n := range v.others {
 		asking.Go(func() {
@@ -125,6 +140,9 @@ func (s *Store) compareStores() {
 				none.Add(1)
 			case name == own:
 				sameName <- n
+				if s.pool.Call(ctx, &n, blockrpc.KindEndpoint, 0, nil, &name) == nil && name == s.endpointName() {
+					sameEndpoint.Store(n.ID, true)
+				}
 			default:
 				different.Add(1)
 			}
@@ -138,9 +156,18 @@ func (s *Store) compareStores() {
 	}
 	elsewhere := s.probe(alike)
 	c := &s.remote.comparison
+	unknown := 0
+	for _, n := range alike {
+		_, isProbed := c.probed.Load(n.ID)
+		if _, isSame := sameEndpoint.Load(n.ID); !isProbed && !isSame {
+			unknown++
+		}
+	}
 	isAnswered := len(alike) > 0 || different.Load()+none.Load() > 0
 	if isAnswered || c.view.Load() != v { // silence alone lifts no verdict
-		c.outvoted.Store(int(different.Load())+elsewhere > len(alike)-elsewhere)
+		against, others := int(different.Load())+elsewhere, len(alike)-elsewhere
+		c.outvoted.Store(against > others)
+		c.unproven.Store(against+unknown > others-unknown)
 	}
 	c.answered.CompareAndSwap(false, isAnswered)
 	c.view.Store(v)

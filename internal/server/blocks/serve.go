@@ -57,7 +57,7 @@ var (
 // when a block was used.
 var nodesOnly = []wire.Kind{
 	blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore, blockrpc.KindSeesProbe,
-	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes,
+	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes, blockrpc.KindEndpoint,
 }
 
 func (s *Store) fromNode(conn *wire.Conn) bool {
@@ -152,6 +152,8 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 		return new(s.answerRefill(refill)), nil
 	case blockrpc.KindStore:
 		return new(s.storeName()), nil
+	case blockrpc.KindEndpoint:
+		return new(s.endpointName()), nil
 	case blockrpc.KindSeesProbe:
 		return s.seesProbe(request)
 	case blockrpc.KindBackpressure:

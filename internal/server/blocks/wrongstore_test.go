@@ -1,13 +1,15 @@
 package blocks
 
 import (
+	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
-	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
 
@@ -75,17 +77,55 @@ func TestABlockThatOnlyOneZoneCanReadFromS3IsInOneZone(t *testing.T) {
 
 // See journal/correcting-a-prefix-lost-its-blocks.md.
 func TestCorrectingTheOnlyEndpointLosesNoBlock(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	_, config := memorys3.Start(t)
 	c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
-	blocks, names := someBlocks(1, 100)
-	c.must(c.nodes[0].remote.Put(c.ctx, names[0], blocks[0], 0)) // so that no cache has it
-	c.stop(c.nodes[0])
 	_, intended := memorys3.Start(t)
-	c.s3 = &S3Config{Config: intended}
-	c.start(c.nodes[0])
-	if _, err := c.nodes[0].fetch(c.ctx, names[0], nil); err != nil {
-		openbug.Shown(t, "the block has stayed in the other store: %v", err)
+	name := c.putAndMove(intended)
+	if _, err := c.nodes[0].fetch(c.ctx, name, nil); err != nil {
+		t.Fatalf("the block has stayed in the other store: %v", err)
+	}
+	c.nodes[0].rescue(blockrpc.Names{{Hash: name}})
+	c.eventually("it is in the right store", func() bool { has, _ := c.nodes[0].remote.Has(c.ctx, name); return has })
+}
+
+// putAndMove has a sole node store a block, and restarts it with other settings and no cache.
+func (c *cluster) putAndMove(to bucket.Config) format.Hash {
+	n := c.nodes[0]
+	blocks, names := someBlocks(1, 100)
+	c.must(n.Put(c.ctx, blocks))
+	c.stop(n)
+	c.must(n.fs.RemoveAll(n.fs.PathJoin(n.dir, "cache")))
+	c.s3 = &S3Config{Config: to}
+	c.start(n)
+	return names[0]
+}
+
+func TestAFormerPlaceThatFailsDeniesNoBlock(t *testing.T) {
+	t.Parallel()
+	var g gate
+	_, config := memorys3.Start(t)
+	config.Prefix = "typo"
+	c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} }, through(&g))
+	intended := c.s3.Config
+	intended.Prefix = "fs"
+	name := c.putAndMove(intended)
+	g.Store(new(func(r *http.Request) bool { return !strings.Contains(r.URL.String(), "typo") }))
+	if _, err := c.nodes[0].Get(c.ctx, name); !errors.Is(err, blockrpc.ErrBackend) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The store has a new address, and the old one is dead.
+func TestAStoreThatHasMovedIsNotSoughtAtItsFormerEndpoint(t *testing.T) {
+	t.Parallel()
+	var g gate
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} }, through(&g))
+	c.putAndMove(config)
+	g.Store(new(func(*http.Request) bool { return false }))
+	if _, err := c.nodes[0].Get(c.ctx, format.Hash{1}); !errors.Is(err, ErrNotFound) {
+		t.Errorf("got %v for a block that never was", err)
 	}
 }
 
@@ -100,7 +140,7 @@ func (longerHistory) Latest() (format.Hash, format.Head, error) {
 
 // See journal/a-restored-copy-swept-an-idle-clusters-bucket.md.
 func TestARestoredCopySparesTheBucketOfAStoppedOriginal(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	_, config := memorys3.Start(t)
 	b, err := bucket.New(config)
 	if err == nil {
@@ -110,15 +150,34 @@ func TestARestoredCopySparesTheBucketOfAStoppedOriginal(t *testing.T) {
 		t.Fatal(err)
 	}
 	restored := &Store{Config: Config{History: longerHistory{}, Cluster: 1}, remote: &remote{Bucket: b}}
-	restored.timing.repairGap = -time.Second // as if the record were over a minute old
 	if restored.checkOwner(t.Context()) == nil {
-		openbug.Shown(t, "the copy takes the bucket for its own")
+		t.Errorf("the copy takes the bucket for its own")
+	}
+}
+
+// Nodes that restore one backup each draw an id, and may upload before they have agreed on one.
+func TestAnIDThatNeverServedStopsNoSweep(t *testing.T) {
+	t.Parallel()
+	_, config := memorys3.Start(t)
+	b, err := bucket.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	isCutOff := true
+	sibling := &Store{Config: Config{History: longerHistory{}, Cluster: 3, CutOff: func() bool { return isCutOff }}, remote: &remote{Bucket: b}}
+	agreed := &Store{Config: Config{History: longerHistory{}, Cluster: 1}, remote: &remote{Bucket: b}}
+	if err := errors.Join(sibling.record(t.Context()), agreed.checkOwner(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	isCutOff = false
+	if err := sibling.record(t.Context()); err != nil || agreed.checkOwner(t.Context()) == nil {
+		t.Errorf("another restore that has served is passed over, and its record gave %v", err)
 	}
 }
 
 // See journal/a-receipt-stood-for-an-object-that-was-not-there.md.
 func TestANodeGivenAnotherEndpointInAnOutageUploadsNothingThere(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	var down gate
 	down.Store(new(func(*http.Request) bool { return false }))
 	_, config := memorys3.Start(t)
@@ -129,6 +188,6 @@ func TestANodeGivenAnotherEndpointInAnOutageUploadsNothingThere(t *testing.T) {
 	blocks, _ := someBlocks(1, 100)
 	err := c.add().Put(c.ctx, blocks)
 	if len(other.Keys("blocks/")) > 0 {
-		openbug.Shown(t, "the block is in the other store, and the put gave %v", err)
+		t.Errorf("the block is in the other store, and the put gave %v", err)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -19,8 +18,6 @@ type Record struct {
 	Head format.Head
 	// Cluster tells a restored copy from its original, whose history it holds.
 	Cluster uint64
-	// Written is by the store's clock, and only set by Records.
-	Written time.Time
 }
 
 // The size is padded, so that a listing meets a record before the one that replaces it.
@@ -49,7 +46,7 @@ func (b *Bucket) RemoveRecord(ctx context.Context, r Record) error {
 func (b *Bucket) Records(ctx context.Context) (records []Record, err error) {
 	folder := b.key("history", "")
 	err = b.list(ctx, folder, func(o minio.ObjectInfo) error {
-		r := Record{Written: o.LastModified}
+		var r Record
 		var fs, root []byte
 		name, cluster, hasCluster := strings.Cut(strings.TrimPrefix(o.Key, folder), ".")
 		_, err := fmt.Sscanf(name, recordFormat, &fs, &r.Head.Size, &root)

@@ -24,3 +24,14 @@ func (b *Bucket) HasProbe(ctx context.Context, name format.Hash) (bool, error) {
 	_, err := b.stat(ctx, b.key("probe", name.String()))
 	return err == nil, unlessGone(err)
 }
+
+// AddStamp leaves a lasting object, which a copy of the bucket has too.
+func (b *Bucket) AddStamp(ctx context.Context, name format.Hash) error {
+	return b.write(ctx, b.key("places", name.String()), nil, nil)
+}
+
+// HasStamp looks for one.
+func (b *Bucket) HasStamp(ctx context.Context, name format.Hash) (bool, error) {
+	_, err := b.stat(ctx, b.key("places", name.String()))
+	return err == nil, unlessGone(err)
+}

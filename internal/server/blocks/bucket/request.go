@@ -140,6 +140,8 @@ func classify(ctx context.Context, err error) error {
 		return ctx.Err()
 	case responseOf(err).Code == minio.NoSuchKey:
 		return blockrpc.ErrMissing
+	case responseOf(err).Code == minio.NoSuchBucket:
+		return fmt.Errorf("%w: %w", blockrpc.ErrBackend, ErrNoBucket)
 	case isFull(err):
 		return blockrpc.ErrFull
 	}
