@@ -1,19 +1,26 @@
 # A delete that a gateway repeated removed a live block
 
-Date: 2027-01-09. Status: fixed, but open for a delete that is over a day late, or from a bucket that takes no object at all.
+Date: 2027-01-09. Status: fixed.
 
 **Found by** a review of the limits that the manual states. The sweep deletes a dead block and hears of success. The block is stored again, and a first try of that delete then arrives.
 
-**Cause.** An object is named by its hash alone, so a name is used again. The sweep kept a copy only after a delete that it saw fail.
+**Cause.** An object was named by its hash alone, so a name was used again. The sweep kept a copy only after a delete that it saw fail.
 
-**Fix.** A confirmed delete leaves an empty tombstone for a day. Whoever uses the block beside one also stores it in the trash, under a new name, where readers already look. A sweep that puts a block back keeps its own copy.
-That costs a `HEAD` for each put, beside the write, and one after each claim. Each freed block costs one more write and one more delete.
+**Fix.** Each object gets a name of its own, `blocks/NAME.d/SERIAL`, and is deleted only once a sound one with a greater serial is there, or nobody has used the block. So a delete may be carried out at any time, and any number of times.
+Objects under the old names are still read and freed, and nothing is migrated. The rule to send a delete only once is gone, as are the day in the trash and the owners of its copies.
 
-| not taken | why |
+| tried, or not taken | why not |
 | --- | --- |
+| a tombstone for a day, beside which a user stored a spare copy | Built first. It left a delete that was over a day late, or from a bucket too full for the tombstone. |
 | keep every freed block in the trash for a day | A full bucket would get no room back. |
 | delete on a condition | An ETag is a hash of the contents, so the new object has the old one's. |
 | tombstones for ever | One object for each block that ever was: up to 260 million a day at the peak. |
-| a new name for every put | This would close the rest. But a reader knows only the hash, so each read would need a listing first, and every bucket a migration. Not built. |
+| random names, with no order | After a restore all nodes upload the same blocks at once, and none could drop a duplicate without risking the last. |
 
-**Tests.** `TestADeleteThatAGatewayRepeatsRemovesNoLiveBlock`, `TestARepeatedDeleteRemovesNoBlockThatWasClaimedDuringTheSweep`. `TestADeleteThatHasNoTombstoneRemovesNoLiveBlock` is expected to fail.
+**Cost.** A read from the store takes a listing before its `GET`. A put takes one after its write, and each look for a block is a listing in place of a `HEAD`. Amazon charges for a listing as for a write. FIGURES
+An earlier release cannot read the new objects.
+
+The store is still trusted not to repeat a *write* after a sweep has freed its object, and then that delete as well.
+
+**Tests.** `TestADeleteThatHasNoTombstoneRemovesNoLiveBlock` and the others in `bucket/repeated_delete_test.go` repeat every delete that the store was sent, and fail if a name is used again.
+`TestABlockOutlastsAnyOrderOfSweepsAndLateDeletes` mixes sweeps, uses, refusals and late deletes.

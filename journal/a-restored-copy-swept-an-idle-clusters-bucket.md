@@ -1,12 +1,16 @@
 # A restored copy swept an idle cluster's bucket
 
-Date: 2027-01-09. Status: fixed, but open for an original that is stopped.
+Date: 2027-01-09. Status: fixed.
 
 Found by an independent test of S3. A backup was restored as a drill, with the original's prefix, and freed blocks that the original needed.
 
 **Cause.** The copy took the original's record for an old one of its own, and removed it. An idle cluster never wrote its record again.
 
-**Fix.** A record names its cluster's id, and every ready node writes it every ten seconds. Another cluster's record stops sweeps and purges until it is a minute old by the store's clock.
-So after a real restore or rebuild those wait for a minute. An original that is stopped looks just like one that is lost, whose bucket the copy must take over.
+**Fix.** A record names its cluster's id. Another cluster's record stops sweeps and purges in the bucket until the operator deletes it.
+At first it did so only until it was a minute old. But an original that is stopped looks just like one that is lost, so only a person can tell.
 
-**Test.** `restored-copy-sweeps-the-bucket-of-an-idle-cluster`. `TestARestoredCopySparesTheBucketOfAStoppedOriginal` is expected to fail.
+Nodes that restore one backup each draw an id, and may upload before they agree on one. Their records would then stop their own cluster. So a node that has not yet been ready records no id, and only its head counts.
+
+**Cost.** Every restore or rebuild under the old prefix needs that step, which both commands mention. Until then the bucket grows, keeps purged blocks, and `forkguard_node_collection_failing` is 1.
+
+**Tests.** `restored-copy-sweeps-the-bucket-of-an-idle-cluster`. `TestARestoredCopySparesTheBucketOfAStoppedOriginal` and `TestAnIDThatNeverServedStopsNoSweep` each fail without their part.

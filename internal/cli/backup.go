@@ -35,7 +35,11 @@ A backup holds no key. Keep the genesis and each node's key and node.toml too.`,
 func newNodeRestore(a *app) *cobra.Command {
 	var ownShare bool
 	restore := func(c *serve.Config, ctx context.Context, dir string, progress func(int64)) (backup.Summary, error) {
-		return c.Restore(ctx, dir, ownShare, progress)
+		summary, err := c.Restore(ctx, dir, ownShare, progress)
+		if err == nil {
+			a.sayWhoseBucket(c)
+		}
+		return summary, err
 	}
 	cmd := a.backupCommand(restore, &cobra.Command{
 		Use:   "restore DIR BACKUP",
@@ -75,6 +79,13 @@ func (a *app) backupCommand(do func(*serve.Config, context.Context, string, func
 		return printFields(a.stdout, false, []field{{"epoch", s.Size}, {"blocks_copied", s.Blocks}, {"bytes_copied", s.Bytes}})
 	}
 	return cmd
+}
+
+func (a *app) sayWhoseBucket(c *serve.Config) {
+	if c.S3 != nil {
+		a.say("Under the old cluster's S3 prefix, nothing is freed or purged until you delete that cluster's record, which the nodes' logs then name. " +
+			"Do so only if it is given up for good: see docs/storage.md.")
+	}
 }
 
 func (a *app) warnOfWhatIsMissing(s backup.Summary) {

@@ -62,6 +62,9 @@ which must be stopped and have an empty data folder. The others catch up from it
 			}
 			a.warnOfWhatIsMissing(summary)
 			a.say("%s", afterRebuild(r))
+			if r.Apply {
+				a.sayWhoseBucket(config)
+			}
 			return nil
 		},
 	}

@@ -250,12 +250,16 @@ func TestTemporaryKeysComeWithTheirToken(t *testing.T) {
 
 func TestABlockThatComesInChunksIsRead(t *testing.T) {
 	h, block := someBlock(100_000)
-	_, b := behind(t, func(w http.ResponseWriter, _ *http.Request) bool {
+	_, b := behind(t, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodGet || !strings.Contains(r.URL.Path, "/blocks/") {
+			return false
+		}
 		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 		w.(http.Flusher).Flush()
 		w.Write(block)
 		return true
 	})
+	must(t, b.Put(t.Context(), h, block, 0))
 	_, err := b.Get(t.Context(), h)
 	must(t, err)
 }

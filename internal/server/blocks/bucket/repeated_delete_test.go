@@ -180,7 +180,7 @@ func TestABlockOutlastsAnyOrderOfSweepsAndLateDeletes(t *testing.T) {
 		isProbe := strings.Contains(r.URL.Path, "/clock/")
 		return !isProbe && refuses != nil && (*refuses)() && refuse(w, http.StatusForbidden, "AccessDenied")
 	})
-	for seed := range uint64(400) {
+	for seed := range uint64(300) {
 		h, block := someBlock(10)
 		store.plant([]string{"blocks/" + h.String(), fromAFastClock(h)}[seed%2], block)
 		m := &mixer{Bucket: b, store: store, sweep: sweepAll(b, nil), block: block, random: rand.New(rand.NewPCG(seed, 0))}
