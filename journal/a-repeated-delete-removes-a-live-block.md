@@ -17,7 +17,9 @@ Objects under the old names are still read and freed, and nothing is migrated. T
 | tombstones for ever | One object for each block that ever was: up to 260 million a day at the peak. |
 | random names, with no order | After a restore all nodes upload the same blocks at once, and none could drop a duplicate without risking the last. |
 
-**Cost.** A read from the store takes a listing before its `GET`. A put takes one after its write, and each look for a block is a listing in place of a `HEAD`. Amazon charges for a listing as for a write. FIGURES
+**Cost.** A read from the store takes a listing before its `GET`. A put takes one after its write, and each look for a block is a listing in place of a `HEAD`. Amazon charges for a listing as for a write.
+On a Ceph of one disk, on a crowded machine, two runs of `BenchmarkS3/small` each gave 830 and 1,230 puts a second before, and 680 and 810 after. Reads fell from 690 and 1,130 a second to 310 and 160.
+Under twice that crowding, a single call to put 1,500 small blocks ran out of time twice in three runs, and had not before. Large blocks were not timed.
 An earlier release cannot read the new objects.
 
 The store is still trusted not to repeat a *write* after a sweep has freed its object, and then that delete as well.

@@ -134,6 +134,9 @@ keys to.`,
 				if r.Purged > 0 {
 					printf("purged by an administrator: %s\n", count(r.Purged, "file"))
 				}
+				if r.Freed > 0 {
+					printf("scratch, and no longer kept: %s\n", count(r.Freed, "file"))
+				}
 				printf("epoch %d: %s and %s are good, %d bad\n", v.Epoch(), count(r.Files, "file"), count(int(r.Bytes), "byte"), r.Bad)
 				if asJSON {
 					unwritten = printFields(a.stdout, true, []field{{"epoch", v.Epoch()}, {"good_files", r.Files}, {"good_bytes", r.Bytes}, {"bad", bad}})

@@ -15,6 +15,7 @@ import (
 type Tally struct {
 	Files, Bad int
 	Purged     int   // and so neither good nor bad
+	Freed      int   // likewise: scratch files that have left the tree
 	Bytes      int64 // of the good ones
 }
 
@@ -81,6 +82,10 @@ func (k *checker) checkFile(name string, info client.Info) error {
 	}
 	if errors.Is(err, client.ErrPurged) {
 		k.tally.Purged++
+		return nil
+	}
+	if info.Scratch && errors.Is(err, client.ErrExpired) {
+		k.tally.Freed++
 		return nil
 	}
 	k.tally.Bad, k.tampered = k.tally.Bad+1, k.tampered || errors.Is(err, client.ErrTampering)
