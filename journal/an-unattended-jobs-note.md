@@ -55,7 +55,8 @@ These were weighed, and not built:
 | Short fingerprints in place of hashes. | She cannot check them against her head, so servers would send those of the job's branch. |
 | The job waits for somebody who stays. | That is a countersigned token, the default once two listeners are named. |
 
-**Left to try**, for a note that leaves out its window: there she does hold the pin, so the bound above does not apply. Her answer could have that one pin's path in the tally.
+**A note that leaves out its window** is fixed at any distance, since there she does hold the pin. Her answer has the window with only those pages of the pins' tree that lead to the other's head and receipt,
+and their siblings: about 20 KB for each. They prove the pin or its absence. Pages that are left out prove nothing, so she cannot raise a false alarm, and such a note is never "consistent".
 
-**Tests.** `an-unattended-jobs-note-does-not-prove-its-fork`, `a-copied-homes-note-does-not-prove-its-fork`, and `trail_test.go` in `verify` and `device`.
-Expected to fail: `TestServersCannotHideAJobsForkBehindEmptyEpochs`, `TestAnHonestNoteIsConsistentBeyondTheTrail`, `TestANoteWithNoWindowShowsAForkBeyondItsTrail`.
+**Tests.** `an-unattended-jobs-note-does-not-prove-its-fork`, `a-copied-homes-note-does-not-prove-its-fork`, `TestANoteWithNoWindowShowsAForkBeyondItsTrail`, `TestAnExcerptAboutOtherPinsProvesNothing`, and `trail_test.go` in `verify` and `device`.
+Expected to fail: `TestServersCannotHideAJobsForkBehindEmptyEpochs`, `TestAnHonestNoteIsConsistentBeyondTheTrail`.
