@@ -57,12 +57,13 @@ type restore struct {
 	name     string
 	progress func(int)
 
-	policy     *state.Policy         // the view's
-	unusable   map[format.Hash]error // the roots of contents that the servers would not take
-	fullDirs   []format.Path         // whose entries are left out, for their quotas
-	triedMoves bool
-	freesFirst bool
-	races      int
+	policy        *state.Policy         // the view's
+	unusable      map[format.Hash]error // the roots of contents that the servers would not take
+	fullDirs      []format.Path         // whose entries are left out, for their quotas
+	replacedBytes map[string]int64      // at and below the path of each step, as of the last forecast
+	triedMoves    bool
+	freesFirst    bool
+	races         int
 }
 
 func (r *restore) pass(ctx context.Context) error {

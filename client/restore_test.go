@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -202,4 +203,34 @@ func TestRestoreGoesOnPastABarredVersion(t *testing.T) {
 		alice.is(old.Restore(alice.ctx, "/", nil), client.ErrPurged)
 	}))
 	alice.lists("/", "other")
+}
+
+// Each name changes its kind, and the steps that need room come before those that make it, in another update.
+func TestRestoreMakesRoomWhereFilesAndDirectoriesChangePlaces(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	large := strings.Repeat("x", 60_000)
+	alice.apply(client.Mkdir("/q", none), alice.file("/q/a", large), alice.file("/q/z", ""))
+	alice.apply(client.Mkdir("/q/out", none))
+	alice.fillPastABatch("/q/many", 200)
+	var files, dirs []client.Change
+	for i := range 600 {
+		name := fmt.Sprint("/q/m", i)
+		files = append(files, alice.file(name, strings.Repeat("y", 100)))
+		dirs = append(dirs, client.Remove(name), client.Mkdir(name, none))
+	}
+	for batch := range slices.Chunk(files, 200) {
+		alice.apply(batch...)
+	}
+	old := alice.keepSnapshot("old")
+	for batch := range slices.Chunk(dirs, 200) {
+		alice.apply(batch...)
+	}
+	alice.apply(client.RemoveAll("/q/many"), client.Remove("/q/out"), alice.file("/q/out", large),
+		client.Remove("/q/a"), client.Mkdir("/q/a", none),
+		client.Remove("/q/z"), client.Mkdir("/q/z", none), alice.file("/q/z/1", large), alice.file("/q/z/2", large))
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 181_000}, "/q"))
+	alice.ok(old.Restore(alice.ctx, "/q", nil))
+	alice.ok(old.Diff(alice.ctx, must(alice.View(alice.ctx)), "/q", func(d client.Difference) error {
+		return fmt.Errorf("%s differs", d.Path)
+	}))
 }

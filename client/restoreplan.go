@@ -252,12 +252,12 @@ func (p *restorePlan) inOrder() []restoreStep {
 	}
 	growth := func(s restoreStep) int64 {
 		switch {
-		case s.removesTree():
-			return math.MinInt64
-		case s.before == nil, s.addsTree():
+		case s.before == nil:
 			return math.MaxInt64
+		case s.after.IsDir(): // what it holds comes last
+			return math.MinInt64
 		}
-		return s.after.Size - s.before.Size
+		return s.after.Size - p.replacedBytes[s.from]
 	}
 	slices.SortStableFunc(p.steps, func(a, b restoreStep) int { return cmp.Compare(growth(a), growth(b)) })
 	return slices.Concat(p.removals, p.steps)

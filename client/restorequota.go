@@ -51,6 +51,7 @@ func (p *restorePlan) exceededQuotas(ctx context.Context) (exceeded []*format.Qu
 		return nil, err
 	}
 	f := &quotaForecast{p, policy, policy.Devices[me].User, map[format.QuotaID]*quotaChange{}}
+	p.replacedBytes = map[string]int64{}
 	for range p.parents {
 		for _, q := range f.counting(top.tags, f.restorer) {
 			q.come.Add(&format.Entry{Kind: format.Dir})
@@ -117,6 +118,7 @@ func (f *quotaForecast) addStep(ctx context.Context, s restoreStep) error {
 	owner := f.restorer
 	if s.before != nil {
 		err = f.now.eachEntryFrom(ctx, s.from, func(e *format.Entry) {
+			f.replacedBytes[s.from] += int64(e.Content.Size)
 			creator, _ := f.present.Creator(e)
 			if s.keepsEntry() {
 				owner = creator

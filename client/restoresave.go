@@ -34,13 +34,21 @@ func (p *restorePlan) carryOut(ctx context.Context, isDryRun bool) error {
 		r.queue = append(r.queue, restoreGroup{s, []Change{Recreate(s.path, *s.after)}})
 	}
 	enqueue := func(s restoreStep) error { return r.enqueue(ctx, s) }
-	for _, s := range p.inOrder() {
-		err := enqueue(s)
-		if err == nil {
-			err = p.eachAdded(ctx, s, enqueue)
+	// Each step of a round is saved before what its new directories hold, since it may make room for that.
+	ordered, roundLength := p.inOrder(), 1
+	if p.freesFirst {
+		roundLength = max(len(ordered), 1)
+	}
+	for round := range slices.Chunk(ordered, roundLength) {
+		for _, s := range round {
+			if err := enqueue(s); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
+		for _, s := range round {
+			if err := p.eachAdded(ctx, s, enqueue); err != nil {
+				return err
+			}
 		}
 	}
 	return r.flush(ctx)

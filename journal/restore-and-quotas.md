@@ -17,6 +17,9 @@ An independent test of the fix found two more refusals. The sum counted purged f
 Over a quota, a move of more than 256 entries to another directory could still not be undone, since no update held both halves. After a quota's refusal, a restore now renames back each entry that has only been moved (`restoremoves.go`).
 It leaves moved entries that have changed too, since a refusal could then follow, and leave them under neither the old contents nor the new name.
 
+Another independent test found that room was made too late where a file and a directory changed places: such steps were ordered by their kind. They now go by the bytes that the sum found,
+and what new directories hold comes last of all. `TestRestoreMakesRoomWhereFilesAndDirectoriesChangePlaces` and `restore-under-a-quota-stops-for-good-where-a-file-took-a-directorys-name` fail without that.
+
 **What is left.** If others fill the quota or the servers fail after that, the removed entries are only in the history until the restore is run again.
 A directory that is too large for one update, and gives way to a file, is emptied first.
 
