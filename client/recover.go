@@ -163,17 +163,14 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if r.Forgotten, err = c.listCutOff(ctx, next.device, amendments); err != nil {
 		return nil, err
 	}
-	purged := c.device.KnownPolicy().Purged
+	known := c.device.KnownPolicy()
 	d, err := c.device.Succeed(ctx, next.device, r.Evidence)
 	if err != nil {
 		return nil, err
 	}
 	c.replaceDevice(d)
 	c.keys.home.SetComparisons(nil) // they are of another generation, and only for show
-	// None is repeated unasked, since a thief's purge may be the very reason for a restore.
-	if undone := slices.DeleteFunc(slices.Clone(purged), policy.IsPurged); len(undone) > 0 {
-		c.log.Warn(`purges were cut off; if those were meant, an administrator must run "forkguard purge PATH" again`, "versions", len(undone))
-	}
+	c.repeatPurges(ctx, known, policy)
 	return r, nil
 }
 

@@ -64,6 +64,7 @@ func (r *Root) Survey(ctx context.Context, progress func()) (s *Survey, err erro
 		} else if err != nil {
 			return err
 		}
+		c.announceRepeatedPurges(on.device.KnownPolicy())
 		s.Own, err = on.device.HistoryContains(ctx, c.device.Head())
 		return err
 	})

@@ -1,6 +1,6 @@
 # A purge left refused saves, and was undone by a restore
 
-Date: 2027-01-09. Status: fixed for refused saves, open for restores.
+Date: 2027-01-09. Status: fixed for refused saves and restores, open for expired versions.
 
 **Found by** a reading of the manual, which listed both as limits. The history shows a refused update whole, with the key of its contents, so every reader could decrypt those until a sweep, or with `retention forever` for good. And after a restore from an older backup, a purged version was readable again.
 
@@ -9,9 +9,11 @@ Date: 2027-01-09. Status: fixed for refused saves, open for restores.
 **Fix.** The search reads all kept epochs anyway, and now takes what refused updates would have written to the path, under each of its tags. Anybody can have a save refused, so such a version is spared like any other if another file had it first, or has it now.
 
 **Tried and undone: repeating a purge.** At the end of `resume` or `recover`, a device repeated the purges that its own key had signed, sparing present files. An independent test purged with a stolen copy of the home.
-The backup is the one remedy for that, and `resume` then erased the file again. A record in the home would tell a thief's purge apart, but not a mistaken one, which is as good a reason for a restore.
-Only a person knows, so both commands now warn, and print the command.
+The backup is the one remedy for that, and `resume` then erased the file again.
+
+**Fix: each home lists the purges that were ordered in it**, and repeats only those. A stolen copy writes to its own list. A mistaken purge is as good a reason for a restore, so `resume` with no head says what it will repeat, and which file to delete.
+A purge from a home that is gone, or from a release that kept no list, looks just like a thief's. Only a person knows, so that still gets a warning. So does a repeat that fails; one that is killed is not taken up again.
 
 **Expired versions** are in no kept state. No device can name them, since nodes no longer show the entries that had their roots and keys. The next sweeps free their blocks.
 
-**Test.** `TestAPurgeFindsRefusedSaves`, `TestAResumeSaysThatAPurgeMustBeRepeated`, `resume-repeats-a-purge-that-a-stolen-copy-made`. `TestARestoreFromABackupUndoesNoPurge` is expected to fail. `TestThePastUnderRandomRules` now expects refused saves in a plan.
+**Test.** `TestAPurgeFindsRefusedSaves`, `TestAResumeSaysThatAPurgeMustBeRepeated`, `resume-repeats-a-purge-that-a-stolen-copy-made`. `TestARestoreFromABackupUndoesNoPurge` and `TestARepeatedPurgeSparesAFileThatTheRestoreBroughtBack` fail without the list. `TestThePastUnderRandomRules` now expects refused saves in a plan.
