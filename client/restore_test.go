@@ -225,7 +225,7 @@ func TestRestoreMakesRoomWhereFilesAndDirectoriesChangePlaces(t *testing.T) {
 	for batch := range slices.Chunk(dirs, 200) {
 		alice.apply(batch...)
 	}
-	alice.apply(client.RemoveAll("/q/many"), client.Remove("/q/out"), alice.file("/q/out", large),
+	alice.apply(client.RemoveAll("/q/many"), alice.file("/q/many", ""), client.Remove("/q/out"), alice.file("/q/out", large),
 		client.Remove("/q/a"), client.Mkdir("/q/a", none),
 		client.Remove("/q/z"), client.Mkdir("/q/z", none), alice.file("/q/z/1", large), alice.file("/q/z/2", large))
 	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 181_000}, "/q"))

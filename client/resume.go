@@ -85,6 +85,7 @@ func (c *Client) glance(ctx context.Context) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.announceRepeatedPurges(branch.Current)
 	differences := slices.Insert(describeBranch(branch), 0, "WARNING: "+errOnlyOnTrust.Error())
 	return &Survey{Audited: Audited{From: g.Head.Size, Head: Head(g.Head)}, Own: g.HoldsOwn, Differences: differences}, nil
 }

@@ -39,10 +39,7 @@ func (d Dir) Purges() ([]format.Hash, error) {
 
 // AddPurges adds to them.
 func (d Dir) AddPurges(roots []format.Hash) error {
-	unlock, err := d.lockFolder(syscall.LOCK_EX)
-	if err != nil {
-		return err
-	}
+	unlock, _ := d.lockFolder(syscall.LOCK_EX)
 	defer unlock()
 	earlier, err := d.Purges()
 	if err != nil {

@@ -67,3 +67,25 @@ func TestLostHistoryDoesNotStopSweeps(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Cold history is lost during a sweep, and then a pack with it turns up.
+func TestASweepSparesTheFilesThatOnlyLostHistoryNames(t *testing.T) {
+	c := newCooler(newWanderer(t, 0))
+	c.update(c.write("a"))
+	kept := c.Size()
+	c.update(c.write("a"))
+	c.coolAll()
+	pack := maps.Clone(c.blockStore.blocks)
+	clear(c.blockStore.blocks)
+	live := map[format.Hash]bool{}
+	err := c.Contents(0, unpaced, func(h format.Hash, _ uint8) error {
+		live[h] = true
+		return nil
+	})
+	maps.Copy(c.blockStore.blocks, pack)
+	for h := range c.files(kept) {
+		if !live[h] && !errors.Is(err, ledger.ErrLost) {
+			t.Fatalf("a sweep would have freed a version that is kept: %v", err)
+		}
+	}
+}
