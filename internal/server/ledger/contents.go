@@ -72,7 +72,7 @@ func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFu
 	if err == nil {
 		err = l.coldContents(&limits, policy, copies, l.options.Blocks, scratchFrom, pace, visit)
 	}
-	if err != nil && !errors.Is(err, ErrLost) {
+	if err != nil {
 		return err
 	}
 	var checkpoints []uint64
