@@ -14,6 +14,8 @@ The backup is the one remedy for that, and `resume` then erased the file again.
 **Fix: each home lists the purges that were ordered in it**, and repeats only those. A stolen copy writes to its own list. A mistaken purge is as good a reason for a restore, so `resume` with no head says what it will repeat, and which file to delete.
 A purge from a home that is gone, or from a release that kept no list, looks just like a thief's. Only a person knows, so that still gets a warning. So does a repeat that fails; one that is killed is not taken up again.
 
-**Expired versions** are in no kept state. No device can name them, since nodes no longer show the entries that had their roots and keys. The next sweeps free their blocks.
+**Open: expired versions** (`TestAPurgeErasesAVersionThatHasExpired`). The round that expires a version, or the next, frees its blocks. While sweeps fail, a device that had looked the version up can still read it after a purge.
+No fix was found. A purge signs roots, and the only records that tie those to a path are the entries that expiry deletes. Keeping them would undo expiry. Erasing whatever nothing names is a sweep,
+and one that has failed cannot tell such blocks from those of [the file or history that it cannot read](lost-cold-history-spoils-earlier-states.md). No node shows such a version's key any more.
 
 **Test.** `TestAPurgeFindsRefusedSaves`, `TestAResumeSaysThatAPurgeMustBeRepeated`, `resume-repeats-a-purge-that-a-stolen-copy-made`. `TestARestoreFromABackupUndoesNoPurge` and `TestARepeatedPurgeSparesAFileThatTheRestoreBroughtBack` fail without the list. `TestThePastUnderRandomRules` now expects refused saves in a plan.

@@ -32,7 +32,10 @@ Detaching those directories first should remove that cause, and was not tried. A
 No code can make up for that. Only more copies could, and three are what a file has too.
 
 **Open: no block is freed until the lost epochs have expired**, which takes one retention period (`TestLostHistoryDoesNotStopSweeps`). A lost epoch may name any block that was stored by then, and a pack or a backup may bring it back.
-So to free what nothing names would destroy kept versions on a guess. Blocks that were first stored later are safe to free, but no node can tell them: repair and restores give a block a new date.
-That needs a birth date which travels with each copy, in packs, S3 and backups. That is the fix, and it was not attempted.
+So to free what nothing names would destroy kept versions on a guess. That was tried in b7fc5c22, and undone: the marked test passed, and `TestASweepSparesTheFilesThatOnlyLostHistoryNames` lost a version.
+
+No rule can do much better. Take any block that was stored by then, even one of a version that has expired. A history whose lost epochs restore that version and remove it again leaves the nodes with the same blocks and files as one whose lost epochs
+do so with another. They differ in hashes, which cannot be read backwards. So no such block can be proved dead. Blocks that were first stored later could be, with a birth date that travels with each copy.
+But their versions expire after the lost epochs do, when sweeps work again. Such a date would free only scratch files, abandoned uploads and merged tables sooner, and was not built.
 
 **Tests.** `TestALostBlockOfColdHistoryLeavesSnapshotsReadable`, `TestSnapshotsAndSweepsOutlastAllOfColdHistory`, `TestAPurgeErasesWhatItFindsBesideLostHistory`.
