@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** A fetch stops with `ENOSPC` when under 24 MB are free, and the status then gives that reason. But Pebble holds up to 64 MB in memory, so the disk can fill first. A write then waits for room inside the fetch, which never returned to set the reason. The status said that the disk was full, and that the node was catching up.
 
-**Fix.** The ledger reports each wait for room, and a node that is catching up then gives the reason. A larger reserve would not do: a compaction can take any amount. The scenario demands what it did. It no longer measures the leader's tables while a compaction removes them. A node with no room to open its ledger at all ends with a message, which is now a case of its own.
+**Fix.** The ledger reports each wait for room, and a node that is catching up then gives the reason. A larger reserve would not do: a compaction can take any amount. The scenario demands what it did. It no longer measures the leader's tables while a compaction removes them. A node with no room to open its ledger is [a case of its own](a-node-could-not-start-on-a-full-disk.md).
 
 **Test.** That scenario, and `TestWritesThatFindNoRoomWaitForIt`.

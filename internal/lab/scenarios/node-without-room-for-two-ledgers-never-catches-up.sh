@@ -12,10 +12,6 @@ os.mkdir('$T/links')
 for i in range(2500): os.symlink('x' * 4000, f'$T/links/{i}')" || exit 2
 grow() { for i; do ada put -r $T/links /$i 2>/dev/null || exit 2; done; }
 grow $(seq 10); catch_up 2 0 1; stop 2
-# A ledger writes the tail of its log into tables as it opens. With no room even for that, the node must stop and say why.
-fallocate -l $(df -B1 --output=avail $T/n2/data | tail -1) $T/n2/data/other || exit 2
-start 2; await "the node says why it cannot start" grep -q '^forkguard: .*no space left on device' $T/log2
-crash 2; rm $T/n2/data/other; start 2; ready 2; stop 2
 grow $(seq 11 28)
 room=450
 ledger_is_larger() { [ $(du -cm $T/n0/data/ledger/*.sst 2>/dev/null | tail -1 | cut -f1) -gt $room ]; }

@@ -10,11 +10,15 @@ found $all; start $all; ready $all; make_dirs first 1
 stop_together $all; restore $all; start $all; ready $all
 make_dirs between 3; catch_up 0 1 2 3 4
 stop_together $all; restore 1 2 3 4; start $all
-await "node 1 votes" has 1 node_voter -eq 1
+have_one_id() { [ $(for n in 1 2 3 4; do id_of $n; done | sort -u | wc -l) = 1 ]; }
+await "the four agree on an id" have_one_id
 new=$(id_of 1) && old=$(id_of 0) || exit 2
 [ "$new" != "$old" ] || bug "two histories have one cluster id"
-ada resume $(ada resume) || bug "resume fails"
 await "node 0 is said to be in another cluster" grep -q "node 0 is in another cluster" $T/log1
-rejoin 0; ready $all
+# The four cannot tell this from their folders having gone back, so it takes the operator to give up node 0's saves.
+stop 0; must_rebuild 1 1 2 3 4
+await "node 1 votes" has 1 node_voter -eq 1
+ada resume $(ada resume) || bug "resume fails"
+start_and_listen 0; rejoin 0; ready $all
 has_dirs first1
 ! ada ls /between1 || bug "the histories have mixed"

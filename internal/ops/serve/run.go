@@ -58,6 +58,7 @@ func (c *Config) runOnce(ctx context.Context, logTo io.Writer) error {
 func Node(ctx context.Context, config node.Config, mux *http.ServeMux) error {
 	heap.HugePages(ctx, 4<<30)
 	defer heap.ForNode()()
+	config.Stopping = ctx.Done()
 	running, err := node.Start(config)
 	if err != nil {
 		return err

@@ -22,11 +22,12 @@ const (
 // write to its log or its manifest. Such a write waits for room.
 type retryingFS struct {
 	vfs.FS
-	logger  *slog.Logger
-	closing <-chan struct{}
-	onFull  func()       // or nil
-	mayWait atomic.Bool  // nobody waits for a ledger that has yet to open
-	full    atomic.Int64 // when a write last found no room, in Unix nanoseconds
+	logger        *slog.Logger
+	closing       <-chan struct{}
+	onFull        func()       // or nil
+	mayWaitToOpen func() bool  // or nil
+	mayWait       atomic.Bool  // the ledger is open, and closing is set
+	full          atomic.Int64 // when a write last found no room, in Unix nanoseconds
 }
 
 // walCategory is how Pebble marks its write-ahead log.
@@ -49,7 +50,7 @@ func (d *retryingFS) recentlyFull() bool {
 
 // pause follows a write that found no room.
 func (d *retryingFS) pause(err error) {
-	if !d.mayWait.Load() {
+	if !d.mayWait.Load() && (d.mayWaitToOpen == nil || !d.mayWaitToOpen()) {
 		abort(err)
 	}
 	if !d.recentlyFull() {

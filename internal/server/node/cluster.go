@@ -231,10 +231,19 @@ func (n *Node) isForeign(conn *wire.Conn) bool {
 		return true
 	}
 	isRival := sameFS && !n.cluster.Replaces(cluster)
+	if sameFS && !isRival {
+		n.leftBehindCalled.Store(members[i].ID, time.Now())
+	}
 	if isRival || members[i].State != format.NodeRemoved {
 		n.noteForeigner(&foreigner{members[i].ID, time.Now(), sameFS, isRival})
 	}
 	return true
+}
+
+// hasLeftBehind reports whether a member runs in a cluster that this one has replaced, and so has none of this one's saves.
+func (n *Node) hasLeftBehind(id format.NodeID) bool {
+	called, found := n.leftBehindCalled.Load(id)
+	return found && time.Since(called.(time.Time)) < foreignerTime
 }
 
 // noteForeigner keeps the last, but a rival before any other.

@@ -56,6 +56,8 @@ type Config struct {
 	TreeCache int
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
+	// Stopping, if set, lets Start wait for room to open the ledger, until it is closed.
+	Stopping <-chan struct{}
 
 	keep            int    // as in raftlog.Config; tests lower it
 	backfillReserve uint64 // tests raise it
@@ -80,6 +82,8 @@ type Node struct {
 	rivalHeard atomic.Pointer[time.Time]
 	// foreignersLogged has, for each message about one, when it was last true.
 	foreignersLogged sync.Map
+	// leftBehindCalled has, by id, when each member last called from a cluster that this one has replaced.
+	leftBehindCalled sync.Map
 	// proposals has, by key, each member's last proposal: see hearKin.
 	proposals sync.Map
 
@@ -100,11 +104,12 @@ type Node struct {
 	strays     chan format.NodeID // nodes that may be in another cluster
 	introduced chan introduction
 
-	open     context.Context // ends when the node closes
-	stop     context.CancelFunc
-	running  sync.WaitGroup
-	failed   chan error // with room for watch and for fail
-	failOnce sync.Once
+	listening sync.Once
+	open      context.Context // ends when the node closes
+	stop      context.CancelFunc
+	running   sync.WaitGroup
+	failed    chan error // with room for watch and for fail
+	failOnce  sync.Once
 }
 
 // Start opens a node's data and serves until Close.
@@ -157,19 +162,19 @@ func Start(c Config) (_ *Node, err error) {
 	}
 	n.salvageOldLogs()
 	n.mesh = &mesh.Mesh{Self: n.self, Endpoint: n.endpoint, Receive: n.receivePeerMsg, InitialMessages: n.initialPeerMsgs, PeerLost: n.lost}
+	ctx, stop := context.WithCancel(context.Background())
+	n.open = ctx
+	n.stop = stop
 	r, err := n.openReplica()
 	if err != nil {
+		stop()
 		n.shelf.close()
 		n.mesh.Close()
 		return nil, errors.Join(err, n.blocks.Close())
 	}
 	n.replica.Store(r)
 
-	ctx, stop := context.WithCancel(context.Background())
-	n.open = ctx
-	n.stop = stop
-	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{wire.Versions, mesh.Service, backup.Service, supply.Service, introductionService, announceService, rebuild.Service})
-	n.running.Go(func() { n.endpoint.ServeUntrusted(ctx, c.Listener, services, n.serve) })
+	n.listen()
 	n.running.Go(func() { n.watch(ctx) })
 	n.running.Go(func() { n.watchHandOver(ctx) })
 	n.running.Go(func() { n.introduceAll(ctx) })
@@ -180,6 +185,14 @@ func Start(c Config) (_ *Node, err error) {
 		c.Logger.Error(n.refusal())
 	}
 	return n, nil
+}
+
+// listen begins to take connections, unless that has begun.
+func (n *Node) listen() {
+	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{wire.Versions, mesh.Service, backup.Service, supply.Service, introductionService, announceService, rebuild.Service})
+	n.listening.Do(func() {
+		n.running.Go(func() { n.endpoint.ServeUntrusted(n.open, n.config.Listener, services, n.serve) })
+	})
 }
 
 func (n *Node) path(name string) string { return filepath.Join(n.config.DataDir, name) }
@@ -274,6 +287,10 @@ func (n *Node) sendBackup(conn *wire.Conn) {
 }
 
 func (n *Node) serve(conn *wire.Conn) {
+	if n.replica.Load() == nil {
+		n.serveWithoutLedger(conn)
+		return
+	}
 	if n.isForeign(conn) {
 		return
 	}

@@ -90,7 +90,7 @@ func (n *Node) openReplica() (*replica, error) {
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
 		LastVoters: n.membership.lastVoters(), CommittedVoters: n.membership.committedVoters(n.cluster.ID), MayHaveRun: n.membership.mayHaveRun(),
-		MustHear: n.membership.mustHear(), AwaitsIntroductions: true,
+		MustHear: n.membership.mustHear(), AwaitsIntroductions: true, IsLeftBehind: n.hasLeftBehind,
 		SaveVoters: func(last []format.NodeID, committed raftlog.CommittedVoters) error {
 			return n.membership.saveVotersOf(n.cluster.ID, last, committed)
 		},
@@ -116,6 +116,7 @@ func (r *replica) openLedger() error {
 		o := ledger.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true, Blocks: r.coldBlock}
 		o.TreeMemory = n.config.TreeCache
 		o.OnDiskFull = r.noteDiskFull
+		o.MayWaitToOpen = n.mayWaitToStart
 		return ledger.Open(o, &n.genesis)
 	}
 	l, err := n.openDespiteReadErrors(open)

@@ -38,14 +38,22 @@ func (n *Node) hearKin(from format.PublicKey, other rebuild.Cluster, kind wire.K
 		n.takeID(other.ID)
 	case mayJoin:
 		n.proposals.Store(from, proposal{other.ID, hasWorked})
-		n.takeID(n.agreedID(proposal{other.ID, hasWorked}))
+		id := n.agreedID(proposal{other.ID, hasWorked})
+		if hasWorked && id != other.ID {
+			n.noteRival(from)
+		}
+		n.takeID(id)
 	case isFree && kind == kindWorks && rebuiltFrom >= 0: // under that id it hears that it was left behind
 		n.takeID(other.Former[rebuiltFrom])
 	case hasWorked && n.cluster.IsKin(other.ID):
-		for _, m := range *n.members.Load() {
-			if m.Key == from {
-				n.noteForeigner(&foreigner{id: m.ID, seen: time.Now(), sameFS: true, isRival: true})
-			}
+		n.noteRival(from)
+	}
+}
+
+func (n *Node) noteRival(key format.PublicKey) {
+	for _, m := range *n.members.Load() {
+		if m.Key == key {
+			n.noteForeigner(&foreigner{id: m.ID, seen: time.Now(), sameFS: true, isRival: true})
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // spoil applies change to the newest or the oldest segment of a node's log.
@@ -228,6 +227,7 @@ func seededFive(t *testing.T) *cluster {
 func TestSeededVotersWaitForAllIfOneRemembersThatTheLogHasWorked(t *testing.T) {
 	t.Parallel()
 	c := seededFive(t)
+	c.config.IsLeftBehind = func(id format.NodeID) bool { return id == 4 }
 	config := c.config
 	config.CommittedVoters = CommittedVoters{[]format.NodeID{0, 1, 2, 3, 4}, SeedIndex}
 	c.nodes[0].open(config).SetMembers(c.members(), 0)
@@ -237,17 +237,21 @@ func TestSeededVotersWaitForAllIfOneRemembersThatTheLogHasWorked(t *testing.T) {
 	c.nodes[0].save(5, 100)
 }
 
-// See journal/two-old-disks-outvoted-a-silent-voter.md.
 func TestFoldersThatGoBackToTheirSeedsOutvoteNoSilentVoter(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	c := seededFive(t)
 	c.start(c.nodes[:4]...)
-	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(tickInterval) {
-		if c.nodes[0].status().HasLeader {
-			openbug.Shown(t, "four voters go on without the fifth")
-			return
-		}
-	}
+	c.stuck(c.nodes[:4]...)
+	c.start(c.nodes[4])
+	c.nodes[0].save(5, 100)
+}
+
+func TestSeededVotersDoWithoutOneThatWasLeftBehind(t *testing.T) {
+	t.Parallel()
+	c := seededFive(t)
+	c.config.IsLeftBehind = func(id format.NodeID) bool { return id == 4 }
+	c.start(c.nodes[:4]...)
+	c.nodes[0].save(5, 100)
 }
 
 func TestAllDisksGoBack(t *testing.T) {

@@ -17,6 +17,7 @@ const SeedIndex = 1
 const seedTerm = 1
 
 // VotersToStart returns how many of a seeded log's voters must answer each other before it gets its first leader.
+// The rest must be known to have been left behind.
 func VotersToStart(voters int) int { return min(voters, (voters+1)/2+1) }
 
 // Seed writes, in an empty dir, the log of a cluster that starts anew from a Machine's state. It looks compacted
