@@ -45,28 +45,51 @@ func (c *Config) Rebuild(ctx context.Context, r Rebuild) (backup.Summary, error)
 	return backup.Summary{}, t.rebuildFromSurvivors(ctx, r)
 }
 
+// restartPatience gives nodes time to restart, if a rebuild has just been cut short.
+const restartPatience = 5 * time.Second
+
 func (t *task) rebuildFromSurvivors(ctx context.Context, r Rebuild) error {
+	mayRetry, err := t.trySurvivors(ctx, r)
+	for end := time.Now().Add(restartPatience); mayRetry && time.Now().Before(end) && ctx.Err() == nil; {
+		time.Sleep(time.Second)
+		mayRetry, err = t.trySurvivors(ctx, r)
+	}
+	return err
+}
+
+// trySurvivors also reports whether a node has failed before anything was shown or changed.
+func (t *task) trySurvivors(ctx context.Context, r Rebuild) (mayRetry bool, err error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
 	endpoint := wire.NewEndpoint(t.Key, nil)
 	known := t.folder.Nodes()
 	named, err := findNamed(ctx, endpoint, r.Left, known)
 	if err != nil {
-		return err
+		return false, err
 	}
 	survey, err := rebuild.Visit(ctx, endpoint, named, known)
 	if err != nil {
-		return err
+		return isNodeError(err), err
 	}
 	planErr := survey.PlanFromSurvivors(r.From)
 	if planErr == nil && r.Apply { // Only now are the nodes disturbed. They may have gone on meanwhile.
 		if err := survey.Freeze(); err != nil {
-			return err
+			return true, err
 		}
 		planErr = survey.PlanFromSurvivors(r.From)
 	}
-	if err := errors.Join(r.Show(survey), planErr); err != nil || !r.Apply {
-		return err
+	if isNodeError(planErr) {
+		return true, planErr
 	}
-	return survey.Apply()
+	if err := errors.Join(r.Show(survey), planErr); err != nil || !r.Apply {
+		return false, err
+	}
+	return false, survey.Apply()
+}
+
+func isNodeError(err error) bool {
+	_, is := errors.AsType[*rebuild.NodeError](err)
+	return is
 }
 
 var errOnlyShown = errors.New("the plan was only to be shown")

@@ -222,7 +222,7 @@ func (s *Site) call(kind wire.Kind, request, answer codec.Value) error {
 func (s *Site) await(answer codec.Value) error {
 	kind, body, err := s.link.recv()
 	if err != nil {
-		return s.blame(err)
+		return s.blame(fmt.Errorf("the connection has ended, so see that it runs, and try again: %w", err))
 	}
 	if kind == kindError {
 		var text []byte
@@ -236,8 +236,13 @@ func (s *Site) blame(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("node %d: %w", s.Node.ID, err)
+	return &NodeError{fmt.Errorf("node %d: %w", s.Node.ID, err)}
 }
+
+// A NodeError says that a node has not answered as it should. It may be restarting, as it does once a rebuild that froze it has ended.
+type NodeError struct{ error }
+
+func (e *NodeError) Unwrap() error { return e.error }
 
 // freeze also renews the report, which is final from then on.
 func (s *Site) freeze() error {

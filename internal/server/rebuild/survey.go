@@ -34,8 +34,8 @@ func Visit(ctx context.Context, e *wire.Endpoint, named, known []format.Node, ab
 	sites, errs := visitAll(ctx, e, named)
 	for i, err := range errs {
 		if err != nil {
-			return nil, fmt.Errorf("node %d does not answer at %s; every node that you name must run, "+
-				"and know the node on which you run this, so choose the one with the lowest number: %w", named[i].ID, named[i].Addr, err)
+			return nil, &NodeError{fmt.Errorf("node %d does not answer at %s; every node that you name must run, "+
+				"and know the node on which you run this, so choose the one with the lowest number: %w", named[i].ID, named[i].Addr, err)}
 		}
 		known = slices.Concat(known, sites[i].Known)
 	}
