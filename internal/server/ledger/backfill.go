@@ -338,7 +338,7 @@ func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next 
 		for dir := range changed {
 			if f.detached[dir] != above {
 				f.detached[dir] = above
-				err = cmp.Or(err, f.detach(b, dir, above))
+				err = cmp.Or(err, f.detach(dir, above))
 			}
 		}
 		if err != nil {

@@ -134,7 +134,8 @@ func (b *batch) putDirs(from, to *triestore.Version, size uint64, old dirUsages)
 		for ; n < len(leaves) && leaves[n].dir == dir; n++ {
 			t.change(leaves[n].records[0], leaves[n].records[1])
 		}
-		w := layerWriter{batch: b, layer: layer{dir: dir, size: size, full: t.wasteful() || d.emptied[dir]}}
+		hasRoom := b.spillTo != nil || t.live == 0 || b.Len()+t.live <= spillAfter
+		w := layerWriter{batch: b, layer: layer{dir: dir, size: size, full: t.wasteful() && hasRoom || d.emptied[dir]}}
 		if w.full {
 			var record []byte
 			t = dirUsage{}

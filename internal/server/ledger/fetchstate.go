@@ -272,7 +272,7 @@ func (s *stateFetcher) putChanges(d *changedDir) error {
 		return nil
 	}
 	s.descend(&d.dirRef, after.subdirs, before)
-	if whole.isLarge { // so that it never has to be detached, which takes one batch for all of it
+	if whole.isLarge { // so that it never has to be detached
 		return s.putLayer(layer{d.id, s.head.Size, true}, func(visit func(dirItem) error) error {
 			_, err := d.applyTo(below, visit)
 			return err
@@ -319,7 +319,7 @@ func (s *stateFetcher) descend(d *dirRef, subdirs, before []dirItem) {
 
 func (s *stateFetcher) beginLayer(y layer) (w *layerWriter, err error) {
 	if s.above > 0 {
-		err = s.detach(s.batch, y.dir, s.above)
+		err = s.detach(y.dir, s.above)
 	}
 	return &layerWriter{batch: s.batch, layer: y}, err
 }
@@ -359,22 +359,6 @@ func (b *batch) putLayer(y layer, items dirScan) error {
 		w.add(item.tag, item.record)
 		return nil
 	})
-}
-
-// detach makes what a directory holds at a checkpoint independent of the layers below that.
-func (l *Ledger) detach(b *batch, dir format.Stamp, checkpoint uint64) error {
-	_, closer, err := l.db.Get(layer{dir, checkpoint, true}.key(0))
-	if err == nil {
-		return closer.Close()
-	}
-	if !errors.Is(err, pebble.ErrNotFound) {
-		return err
-	}
-	items, _, err := l.scanDir(dir, checkpoint)
-	if err = cmp.Or(err, l.deleteLayer(b, dir, checkpoint)); err != nil {
-		return err
-	}
-	return b.putLayer(layer{dir, checkpoint, true}, items)
 }
 
 func (l *Ledger) deleteLayer(b *batch, dir format.Stamp, size uint64) error {

@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// detachedTable is the file in which a large layer is put together.
+const detachedTable = "detached"
+
+// detach makes what a directory holds at a checkpoint independent of the layers below that. No state changes
+// by that, so it is written at once, all or nothing. The next sync covers it.
+func (l *Ledger) detach(dir format.Stamp, checkpoint uint64) error {
+	whole := layer{dir, checkpoint, true}
+	_, closer, err := l.db.Get(whole.key(0))
+	if err == nil {
+		return closer.Close()
+	}
+	if !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	items, found, err := l.scanDir(dir, checkpoint)
+	if err != nil {
+		return err
+	}
+	if found.isLarge {
+		return l.ingestLayer(whole, items)
+	}
+	b := l.newBatch()
+	defer b.Close()
+	if err := cmp.Or(l.deleteLayer(b, dir, checkpoint), b.putLayer(whole, items)); err != nil {
+		return err
+	}
+	return b.Commit(pebble.NoSync)
+}
+
+// ingestLayer puts a full layer in place of its checkpoint's changes, by way of a file. A batch would lie in memory.
+func (l *Ledger) ingestLayer(whole layer, items dirScan) error {
+	disk := l.options.disk()
+	path := disk.PathJoin(l.options.Dir, detachedTable)
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer disk.Remove(path)
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: pebbleFormat.MinTableFormat()})
+	if err := cmp.Or(l.writeLayer(table, whole, items), table.Close()); err != nil {
+		return err
+	}
+	return l.db.Ingest(context.Background(), []string{path})
+}
+
+// writeLayer keeps the order of the keys, in which the pages of the changes and of the full layer alternate.
+func (l *Ledger) writeLayer(table *sstable.Writer, whole layer, items dirScan) error {
+	var pages, changedPages uint32
+	err := scan(l.db, layersFrom(whole.dir, whole.size), func(_, _ []byte) error { changedPages++; return nil })
+	if err != nil {
+		return err
+	}
+	changes := layer{dir: whole.dir, size: whole.size}
+	var page []byte
+	flush := func() error {
+		err := cmp.Or(table.Delete(changes.key(pages)), table.Set(whole.key(pages), page))
+		page = page[:0]
+		pages++
+		return err
+	}
+	err = items(func(item dirItem) (err error) {
+		if len(page) >= pageBytes {
+			err = flush()
+		}
+		page = appendItem(page, item.tag, item.record)
+		return err
+	})
+	for err = cmp.Or(err, flush()); err == nil && pages < changedPages; pages++ {
+		err = table.Delete(changes.key(pages))
+	}
+	return err
+}
