@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -26,6 +27,8 @@ const (
 // goes back. It is kept in a file beside the key, outside the data folder.
 type membership struct {
 	path string
+	// mayBeACopy says that the file neverRanName is so old that a cluster could have begun and grown since.
+	mayBeACopy bool
 
 	mu    sync.Mutex
 	saved membershipRecord
@@ -106,8 +109,9 @@ func unseal(data []byte, v codec.Value) error {
 func openMembership(dir string, genesis *format.Genesis, join []format.Node) (*membership, error) {
 	m := &membership{path: filepath.Join(dir, membershipName), join: join}
 	founding := membershipRecord{fs: genesis.Amendment.Hash(), nodes: genesis.Amendment.Nodes}
-	_, err := os.Stat(filepath.Join(dir, neverRanName))
+	proof, err := os.Stat(filepath.Join(dir, neverRanName))
 	m.neverRan = err == nil
+	m.mayBeACopy = m.neverRan && time.Since(proof.ModTime()).Abs() > 2*time.Second
 	data, err := os.ReadFile(m.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		m.saved = founding

@@ -87,6 +87,8 @@ type Config struct {
 	CommittedVoters CommittedVoters
 	// MayHaveRun says that LastVoters may have been lost. Such a node founds no history.
 	MayHaveRun bool
+	// MayBeACopy says that the proof of never having run may have been put back. A founding then gives later nodes time to call.
+	MayBeACopy bool
 	// MustHear are nodes that have shown this one's folder to be from before they were added.
 	MustHear []format.NodeID
 	// IsLeftBehind, if set, reports whether a node runs on data from before this log was seeded. It must not wait or call the Log.

@@ -254,6 +254,21 @@ func TestSeededVotersDoWithoutOneThatWasLeftBehind(t *testing.T) {
 	c.nodes[0].save(5, 100)
 }
 
+// Later nodes can introduce themselves only while a founder has surveyed, and has yet to vote.
+func TestFoundersThatMayBeCopiesGiveLaterNodesTimeToCall(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		c := newCluster(t, size, Config{MayBeACopy: true, AwaitsIntroductions: true})
+		longest := 0
+		for _, n := range c.nodes {
+			longest = max(longest, n.ticks())
+		}
+		if longest < introductionTicks {
+			t.Errorf("%d founders have begun after %d ticks", size, longest)
+		}
+	}
+}
+
 func TestAllDisksGoBack(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 6, Config{})
