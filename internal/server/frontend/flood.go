@@ -13,9 +13,9 @@ import (
 // ordering and vouching take about as long as without the flood, and shrinks when they take longer.
 // So the device gets what the others leave. journal/overload-and-floods.md has the numbers.
 const (
-	// A session floods if it has lately made floodFrom updates, and over a floodPart of the whole cluster's.
-	floodFrom = 32
-	floodPart = 4
+	// A session floods if it has lately made floodFrom updates, and over floodFactor times as many as the average device at work.
+	floodFrom   = 32
+	floodFactor = 4
 	// Those counts are halved this often.
 	floodHalfLife = 250 * time.Millisecond
 
@@ -79,7 +79,7 @@ func (s *session) exceedsShare(v *save, ahead int) bool {
 	}
 	now := time.Now()
 	own := s.updates.add(0, now)
-	if own < floodFrom || own <= c.updates.add(0, now)/floodPart {
+	if own < floodFrom || own*f.atWork.last <= floodFactor*c.updates.add(0, now) {
 		return false
 	}
 	c.floodedAt = now

@@ -5,12 +5,9 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
-// See journal/four-flooders-meet-only-the-ration.md.
 func TestFourFloodersAreHeldToAWindow(t *testing.T) {
-	openbug.Expect(t)
 	notYet := time.Now().Add(time.Hour) // so that nothing decays or runs out
 	isHeld := func(flooders int) bool {
 		const each, byTheCrowd = 1000, 100
@@ -23,10 +20,12 @@ func TestFourFloodersAreHeldToAWindow(t *testing.T) {
 		v.entry.Structure.Op, v.arrived = format.OpUpdate, notYet
 		return s.exceedsShare(v, 2*leastFloodWindow)
 	}
-	if !isHeld(1) {
-		t.Fatal("not even one flooder is held")
+	for _, flooders := range []int{1, 4, 15} {
+		if !isHeld(flooders) {
+			t.Errorf("none of %d flooders waits", flooders)
+		}
 	}
-	if !isHeld(4) {
-		openbug.Shown(t, "none of four flooders waits")
+	if isHeld(2 * crowdSessions) {
+		t.Error("a device waits that does no more than all others")
 	}
 }
