@@ -2,7 +2,9 @@ package format
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 )
@@ -40,6 +42,12 @@ func FailureZoneSizes(nodes []Node) map[FailureZone]int {
 		}
 	}
 	return sizes
+}
+
+// SavesSpanFailureZones reports whether a save is confirmed only once two zones have it.
+func SavesSpanFailureZones(nodes []Node) bool {
+	sizes := slices.Collect(maps.Values(FailureZoneSizes(nodes)))
+	return len(sizes) >= MinFailureZones || len(sizes) == 2 && slices.Min(sizes) >= 2
 }
 
 // hasFailureZone is a bit beside a node's state. No NodeState has it, so nodes without a zone keep their bytes.

@@ -15,13 +15,13 @@ type membership struct {
 	digest        format.Hash
 	active        int
 	leaving       bool // this node is draining or removed
-	zoned         bool // there are enough failure zones to do without any one
+	zoned         bool // a block needs copies in two failure zones
 }
 
 func newMembership(nodes []format.Node, self format.NodeID) *membership {
 	v := &membership{nodes: slices.Clone(nodes), digest: ownersDigest(nodes)}
 	v.placement = blockrpc.NewPlacement(v.nodes)
-	v.zoned = len(format.FailureZoneSizes(nodes)) >= format.MinFailureZones
+	v.zoned = format.SavesSpanFailureZones(nodes)
 	for _, n := range nodes {
 		if n.State == format.NodeActive {
 			v.active++
