@@ -1,11 +1,16 @@
 # Two zones cannot protect a save
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed for two nodes in each, and otherwise open.
 
 Found by a review of the known issues. With two zones, a confirmed save can be lost with one of them.
 
-**Why no fix is possible for three nodes.** Three nodes in two zones have one alone in its zone. The manual promises that three go on saving without any one, and a save that is confirmed while that one is down is in one zone.
-Waiting for it only while it answers protects no save that is made during a partition, which is how the loss of a zone often begins. `cluster status` and the commands say that it takes three.
-With two nodes or more in each zone, every save could wait for both, and the cluster stop without either. That was not tried.
+**Tried.** 00fea074 demanded copies in both zones wherever each has two nodes or more. With three and two, and the two killed, `put` then failed, though three of five voters ran. Before, it took under a second.
 
-**Test.** `two-zones-confirm-a-save-that-only-one-holds` is expected to fail.
+**Why no fix is possible for three voters or five.** One of two zones then has a majority of them, and the manual promises that a majority goes on saving. A save that is confirmed while the other zone is silent is in one zone.
+Waiting for the other only while it answers protects no save that is made during a partition, which is how the loss of a zone often begins. Four voters in a larger cluster would not ride out two failures, as five must.
+`cluster status` and the commands say that it takes three zones.
+
+**Fix, for two nodes in each zone.** There every majority has both. A block now needs a copy in each, and a dead fourth voter keeps its vote.
+The cost: that cluster stops if a second node fails later, which three voters rode out.
+
+**Tests.** `two-zones-of-two-nodes-confirm-only-what-both-hold`, which was seen to fail without the fix. `five-nodes-in-two-zones-ride-out-any-two` fails with the attempt. `two-zones-confirm-a-save-that-only-one-holds` is expected to fail.

@@ -44,10 +44,11 @@ func FailureZoneSizes(nodes []Node) map[FailureZone]int {
 	return sizes
 }
 
-// SavesSpanFailureZones reports whether a save is confirmed only once two zones have it.
+// SavesSpanFailureZones reports whether a save is confirmed only once two zones have it. With just two, that
+// takes an even split of the votes: of three or five, one zone has a majority, which must be able to go on.
 func SavesSpanFailureZones(nodes []Node) bool {
 	sizes := slices.Collect(maps.Values(FailureZoneSizes(nodes)))
-	return len(sizes) >= MinFailureZones || len(sizes) == 2 && slices.Min(sizes) >= 2
+	return len(sizes) >= MinFailureZones || slices.Equal(sizes, []int{2, 2})
 }
 
 // hasFailureZone is a bit beside a node's state. No NodeState has it, so nodes without a zone keep their bytes.

@@ -12,3 +12,5 @@ save second; crash 2
 crash_together 0 1; start_and_listen 2; must_rebuild 2 2
 rm -rf $C/users/ada/cache
 for file in first second; do ada cat /$file | cmp - $T/saved/$file || bug "/$file is lost with zone a"; done
+for n in 0 1 3; do ada node drain $n >/dev/null 2>&1 || bug "node $n cannot be drained"; done
+save third
