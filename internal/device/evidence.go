@@ -111,7 +111,12 @@ func (ev *evidence) allAmendments() []format.Amendment { return slices.Collect(e
 
 // eachAmendment yields the same, and reads no more of the file than that takes.
 func (ev *evidence) eachAmendment(yield func(format.Amendment) bool) {
-	f, err := os.Open(filepath.Join(ev.config.Dir, amendmentsFile))
+	EachKeptAmendment(ev.config.Dir, yield)
+}
+
+// EachKeptAmendment yields those in a device's folder, or in another that has a copy of their file. Nothing checks them.
+func EachKeptAmendment(dir string, yield func(format.Amendment) bool) {
+	f, err := os.Open(filepath.Join(dir, amendmentsFile))
 	if err != nil {
 		return
 	}

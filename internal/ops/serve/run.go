@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/ops/monitor"
 	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/sys/heap"
@@ -59,6 +61,7 @@ func Node(ctx context.Context, config node.Config, mux *http.ServeMux) error {
 	heap.HugePages(ctx, 4<<30)
 	defer heap.ForNode()()
 	config.Stopping = ctx.Done()
+	config.SpareAmendments = func(yield func(format.Amendment) bool) { device.EachKeptAmendment(config.DataDir, yield) }
 	running, err := node.Start(config)
 	if err != nil {
 		return err

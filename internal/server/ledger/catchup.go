@@ -330,6 +330,11 @@ func (f *fetcher) leap(t *Target) error {
 func (f *fetcher) fetchAmendments(from *state.Policy, to format.Hash, head format.Head) (amendments []format.Amendment, err error) {
 	last := from.Hash
 	request := &Request{piece: pieceAmendments, head: head, span: Span{from.Number + 1, math.MaxUint64}}
+	take := func(a format.Amendment) {
+		amendments = append(amendments, a)
+		last = a.Hash()
+		request.span.From++
+	}
 	visit := func(k, value []byte) error {
 		if k[0] != keyAmendment || last == to {
 			return nil
@@ -338,14 +343,19 @@ func (f *fetcher) fetchAmendments(from *state.Policy, to format.Hash, head forma
 		if codec.Decode(bytes.Clone(value), &a) != nil || a.Prev != last {
 			return errForeign
 		}
-		amendments = append(amendments, a)
-		last = a.Hash()
-		request.span.From++
+		take(a)
 		return nil
 	}
 	for last != to {
 		before := last
 		err := f.ask(request, visit, func() bool { return last == to })
+		if errors.Is(err, errNotGiven) && last == before && f.SpareAmendments != nil {
+			for a := range f.SpareAmendments {
+				if a.Prev == last && last != to {
+					take(a)
+				}
+			}
+		}
 		if err != nil && (!errors.Is(err, errNotGiven) || last == before) {
 			return nil, err
 		}

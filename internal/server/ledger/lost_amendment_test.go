@@ -2,18 +2,18 @@ package ledger_test
 
 import (
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-// joinWithoutAmendments has a new ledger catch up from one that can give none, and from any others.
-func (a *aging) joinWithoutAmendments(others ...giver) error {
+// joinWithoutAmendments has a new ledger catch up from one that can give none, and from any others. kept makes a device's copy of the true one.
+func (a *aging) joinWithoutAmendments(kept func(format.Amendment) format.Amendment, others ...giver) error {
 	amendment := a.team.Amendment(a.client.Policy, 0, format.Edits{})
 	signed := a.client.SignCounted(format.Structure{Op: format.OpAmend, Amendment: amendment})
 	a.Order([]ledger.Entry{{Structure: signed.Structure, Grants: []format.Grant{{Device: 0, Key: 0}}}})
@@ -24,23 +24,35 @@ func (a *aging) joinWithoutAmendments(others ...giver) error {
 		}
 		return a.Give(w, r)
 	})
-	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.Target()), from(append([]giver{damaged}, others...)...))
+	sources := from(append([]giver{damaged}, others...)...)
+	if kept != nil {
+		sources.SpareAmendments = slices.Values([]format.Amendment{a.team.Genesis.Amendment, kept(a.Amendments(1, 2)[0])})
+	}
+	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.Target()), sources)
 	l.Close()
 	return err
 }
 
-// See journal/an-amendment-that-all-nodes-lose.md.
 func TestANodeJoinsThoughAllHaveLostAnAmendment(t *testing.T) {
-	openbug.Expect(t)
-	if err := newAging(t).joinWithoutAmendments(); err != nil {
-		openbug.Shown(t, "it cannot catch up: %v", err)
+	if err := newAging(t).joinWithoutAmendments(func(a format.Amendment) format.Amendment { return a }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestANodeTakesNoOtherAmendmentFromADevice(t *testing.T) {
+	altered := func(a format.Amendment) format.Amendment {
+		a.Signer++
+		return a
+	}
+	if newAging(t).joinWithoutAmendments(altered) == nil {
+		t.Fatal("it has caught up")
 	}
 }
 
 func TestALedgerThatWasSetAsideGivesAnAmendmentThatAllHaveLost(t *testing.T) {
 	a := newAging(t)
 	setAside := giverFunc(func(w io.Writer, r *ledger.Request) error { return a.AsRemains().Give(w, r) })
-	if err := a.joinWithoutAmendments(setAside); err != nil {
+	if err := a.joinWithoutAmendments(nil, setAside); err != nil {
 		t.Fatal(err)
 	}
 }

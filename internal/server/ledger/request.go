@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 
@@ -129,6 +130,8 @@ func (s Source) Lack() (lack Lack, err error) {
 // A Fetch says where a ledger gets what it lacks.
 type Fetch struct {
 	Sources []Source
+	// SpareAmendments, unless nil, yields a device's copies, in case no source can give one.
+	SpareAmendments iter.Seq[format.Amendment]
 	// Pace is called before each step, and before each write. Its error ends the work.
 	Pace Pace
 	// Freshen, unless nil, returns once the ledger has applied all that any source had when it was called.

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -58,6 +59,8 @@ type Config struct {
 	Clock func() time.Time
 	// Stopping, if set, lets Start wait for room to open the ledger, until it is closed.
 	Stopping <-chan struct{}
+	// SpareAmendments are those of a ledger.Fetch.
+	SpareAmendments iter.Seq[format.Amendment]
 
 	keep            int    // as in raftlog.Config; tests lower it
 	backfillReserve uint64 // tests raise it

@@ -53,7 +53,7 @@ func (n *Node) shelfSources() (sources []ledger.Source) {
 
 // fetch returns one that ends with ctx, or rather than leave less than some bytes free on the disk.
 func (n *Node) fetch(ctx context.Context, reserve uint64, sources ...[]ledger.Source) ledger.Fetch {
-	return ledger.Fetch{Sources: slices.Concat(sources...), Pace: func() error {
+	return ledger.Fetch{Sources: slices.Concat(sources...), SpareAmendments: n.config.SpareAmendments, Pace: func() error {
 		if total, free := n.disk(); total > 0 && free < reserve {
 			return syscall.ENOSPC
 		}
