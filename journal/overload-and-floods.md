@@ -61,7 +61,7 @@ It is not mended; the script now warms the heaps. A fixed window of 64 reads had
 | | 669 | 24 to 43 | 33 to 57 |
 
 A fixed window does as well here, but would waste a faster cluster or one with far vouchers. An earlier fixed rate of 250 a second gave 1.1 to 1.7 times, and cost the flooder nine tenths.
-Four or more equal flooders are not limited, nor one beside fewer than 32 devices.
+A flooder beside fewer than 32 devices is not limited. [Several](four-flooders-meet-only-the-ration.md) now are.
 
 ## A killed leader
 

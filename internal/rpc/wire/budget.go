@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -31,12 +32,15 @@ type MemoryBudget struct {
 
 type room struct {
 	*semaphore.Weighted
+	size    int64
 	waiting atomic.Int64 // requests
 }
 
-// NewMemoryBudget returns one of at least MaxFrame bytes.
+func newRoom(size int64) *room { return &room{Weighted: semaphore.NewWeighted(size), size: size} }
+
+// NewMemoryBudget returns one of at least MaxRequest bytes. A frame that is larger than the whole ends its connection.
 func NewMemoryBudget(bytes int64) *MemoryBudget {
-	return &MemoryBudget{free: &room{Weighted: semaphore.NewWeighted(max(bytes, MaxFrame))}}
+	return &MemoryBudget{free: newRoom(max(bytes, MaxRequest))}
 }
 
 // Within returns a budget whose requests must fit in b, and then in outer too.
@@ -46,7 +50,7 @@ func (b *MemoryBudget) Within(outer *MemoryBudget) *MemoryBudget {
 
 // WithSmall returns a budget whose requests of up to a size have some bytes of their own, so that they never wait for larger ones.
 func (b *MemoryBudget) WithSmall(size int, bytes int64) *MemoryBudget {
-	small := &MemoryBudget{free: &room{Weighted: semaphore.NewWeighted(max(bytes, int64(bufpool.Footprint(size))))}}
+	small := &MemoryBudget{free: newRoom(max(bytes, int64(bufpool.Footprint(size))))}
 	return &MemoryBudget{free: b.free, outer: b.outer, small: small, smallSize: size}
 }
 
@@ -107,6 +111,9 @@ func (b *MemoryBudget) contended() bool {
 }
 
 func (r *room) take(ctx context.Context, bytes int64) error {
+	if bytes > r.size {
+		return errors.New("the request is too large")
+	}
 	if ctx.Err() == nil && r.TryAcquire(bytes) {
 		return nil
 	}

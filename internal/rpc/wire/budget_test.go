@@ -60,3 +60,13 @@ func TestASlowRequestKeepsNoOtherWaitingForLong(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallBudgetTakesNoFrameThatIsLargerThanItself(t *testing.T) {
+	small := NewMemoryBudget(MaxRequest)
+	if small.acquire(t.Context(), MaxRequest+1) == nil {
+		t.Fatal("it has room for more than its size")
+	}
+	if err := small.acquire(t.Context(), MaxRequest); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -37,8 +37,8 @@ var (
 	// intakeBytes bounds the uploads that a node is passing on.
 	intakeBytes = int64(heap.Buffer(64<<20, 12<<20))
 	// arrivalBytes bounds all clients' requests in memory, those uploads among them, and userArrivalBytes one user's.
-	arrivalBytes     = int64(heap.Buffer(256<<20, 2*wire.MaxFrame))
-	userArrivalBytes = int64(heap.Buffer(64<<20, wire.MaxFrame))
+	arrivalBytes     = int64(heap.Buffer(256<<20, 2*wire.MaxRequest))
+	userArrivalBytes = int64(heap.Buffer(64<<20, wire.MaxRequest))
 	// copyBytes bounds all nodes' requests in memory. Those of up to smallCall bytes, which share
 	// a connection with pings and reads, have smallCallBytes instead.
 	copyBytes      = int64(heap.Buffer(256<<20, wire.MaxFrame))

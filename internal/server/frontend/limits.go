@@ -91,7 +91,7 @@ func (s permits) release() { <-s }
 func (f *Frontend) limitsOf(user format.UserID) *userLimits {
 	if f.userLimits[user] == nil {
 		s := &userLimits{
-			inbound: wire.NewMemoryBudget(userInboundBytes),
+			inbound: wire.NewMemoryBudget(int64(heap.Buffer(userInboundBytes, wire.MaxRequest))),
 			replies: make(permits, userReplies), archive: make(permits, userArchiveCalls),
 			fetches: make(permits, userFetches), blockChecks: make(permits, userBlockChecks),
 		}
