@@ -107,8 +107,6 @@ type Node struct {
 	strays     chan format.NodeID // nodes that may be in another cluster
 	introduced chan introduction
 
-	founderCalled chan struct{} // a first start waits for the founding device
-
 	listening sync.Once
 	open      context.Context // ends when the node closes
 	stop      context.CancelFunc
@@ -134,7 +132,6 @@ func Start(c Config) (_ *Node, err error) {
 	}
 	n := &Node{config: c, failed: make(chan error, 2)}
 	n.shelf = shelf{dir: c.DataDir, logger: c.Logger, blocks: n.ownColdBlock}
-	n.founderCalled = make(chan struct{}, 1)
 	n.hungUp = make(chan format.NodeID, 16)
 	n.strays = make(chan format.NodeID, 64)
 	n.introduced = make(chan introduction, 1)
@@ -171,13 +168,6 @@ func Start(c Config) (_ *Node, err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.open = ctx
 	n.stop = stop
-	if !n.membership.mayHaveRun() && len(c.Join) == 0 && c.Stopping != nil {
-		n.listen()
-		select {
-		case <-n.founderCalled:
-		case <-c.Stopping:
-		}
-	}
 	r, err := n.openReplica()
 	if err != nil {
 		stop()

@@ -20,9 +20,6 @@ func (n *Node) mayWaitToStart() bool {
 }
 
 func (n *Node) serveWithoutLedger(conn *wire.Conn) {
-	if conn.Peer == n.genesis.Amendment.Devices[0].Key {
-		offer(n.founderCalled, struct{}{})
-	}
 	if conn.Service != wire.Archive {
 		return
 	}
