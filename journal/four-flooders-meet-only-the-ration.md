@@ -1,9 +1,11 @@
-# Four flooders meet only the ration
+# Four flooders met only the ration
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed.
 
-Found by a review of the known issues. A device [gets a window](overload-and-floods.md#one-device-floods-with-saves) only if it makes over a quarter of all updates. Four equal ones get none, and the others' operations take longer. No answer is wrong.
+**Found by** a review of the known issues. The others' operations took longer. No answer was wrong.
 
-No fix has been tried.
+**Cause.** A device [got a window](overload-and-floods.md#one-device-floods-with-saves) only if it made over a quarter of all updates.
 
-**Test.** `TestFourFloodersAreHeldToAWindow` is expected to fail.
+**Fix.** It now gets one if it makes over four times the average of the devices at work. So in a large team a smaller bulk load can be slowed, while delays are above the usual. If a quarter of all devices flood, that is an overload. The effect on latency was not measured.
+
+**Test.** `TestFourFloodersAreHeldToAWindow`, which was expected to fail before.
