@@ -87,8 +87,12 @@ type Config struct {
 	CommittedVoters CommittedVoters
 	// MayHaveRun says that LastVoters may have been lost. Such a node founds no history.
 	MayHaveRun bool
+	// MayBeACopy says that the proof of never having run may have been put back. A founding then gives later nodes time to call.
+	MayBeACopy bool
 	// MustHear are nodes that have shown this one's folder to be from before they were added.
 	MustHear []format.NodeID
+	// IsLeftBehind, if set, reports whether a node runs on data from before this log was seeded. It must not wait or call the Log.
+	IsLeftBehind func(format.NodeID) bool
 	// AwaitsIntroductions has a survey give such nodes time to call: see Status.Surveyed.
 	AwaitsIntroductions bool
 	// SaveVoters is called when the voters change, before the change is written to Dir, and again once it is committed.
