@@ -236,3 +236,22 @@ func TestOfTwoShellsThatRewriteAFileTheLastToCloseWins(t *testing.T) {
 	}
 	wantFile(t, b+"/file", "Alice")
 }
+
+// The waiter's draft has only a mode, which is saved before the lock is asked for.
+func TestAWaiterThatHasOnlySetAModeUndoesNoTruncation(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, flags := range map[string]int{"/appends": os.O_APPEND, "/plain": 0, "/empties": os.O_TRUNC} {
+		waiter := open(t, b+name, os.O_RDWR|os.O_CREATE|flags)
+		check(t, waiter.Chmod(0o600))
+		write(t, a+name, "old;")
+		holder := open(t, a+name, os.O_RDWR)
+		check(t, flock(holder, unix.LOCK_EX))
+		check(t, holder.Truncate(0))
+		wantErr(t, flock(waiter, unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
+		check(t, holder.Close())
+		check(t, waiter.Close())
+		if info := lstat(t, a+name); info.Size != 0 || info.Mode&0o777 != 0o600 {
+			t.Errorf("%s has %d bytes and mode %o", name, info.Size, info.Mode)
+		}
+	}
+}
