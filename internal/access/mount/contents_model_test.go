@@ -69,6 +69,13 @@ type contentsModel struct {
 	descriptors []*modelDescriptor
 	slots       [freeSlots][]string // what each locked one may hold
 	report      string
+	edits       map[string][]modelEdit // by the directory on the machine that has made them
+}
+
+// A modelEdit is a write to the table under no lock.
+type modelEdit struct {
+	slot  int
+	token string
 }
 
 type modelFile struct {
@@ -97,6 +104,7 @@ func (m *contentsModel) run(steps int) {
 	m.log = modelFile{name: "log", largest: tokenSize, appends: map[string]bool{}}
 	m.slots = [freeSlots][]string{{first}, {first}}
 	m.report = first
+	m.edits = map[string][]modelEdit{}
 	write(m.T, m.anywhere("table"), strings.Repeat(first, 2*freeSlots))
 	write(m.T, m.anywhere("log"), first)
 	write(m.T, m.anywhere("report"), first)
@@ -259,7 +267,9 @@ func (m *contentsModel) use(d *modelDescriptor) {
 	case d.file == &m.table && draw < 11:
 		d.hasEdits = true
 		d.hasChanges = true
-		m.writeSlot(d, m.random.IntN(freeSlots), m.token(), false)
+		e := modelEdit{slot: m.random.IntN(freeSlots), token: m.token()}
+		m.edits[path.Dir(d.Name())] = append(m.edits[path.Dir(d.Name())], e)
+		m.writeSlot(d, e.slot, e.token, false)
 	case d.file == &m.table:
 		m.writeUnderLock(d)
 	}
@@ -360,7 +370,7 @@ func (m *contentsModel) replaceReport() {
 	}
 }
 
-// read opens a file anew. The table has all that is confirmed, unless that machine is in the midst
+// read opens a file anew. The table is one version, and has all that is confirmed unless that machine is in the midst
 // of editing it. That is an open bug: see journal/unsaved-rewrite-hides-anothers-append.md.
 func (m *contentsModel) read(file *modelFile) {
 	at := m.anywhere(file.name)
@@ -368,8 +378,35 @@ func (m *contentsModel) read(file *modelFile) {
 	mayHide := func(d *modelDescriptor) bool {
 		return d.file == file && d.hasChanges && path.Dir(d.Name()) == path.Dir(at)
 	}
-	if m.did(file, err, "read", at) && file == &m.table && !slices.ContainsFunc(m.descriptors, mayHide) {
+	if !m.did(file, err, "read", at) || file != &m.table {
+		return
+	}
+	m.checkIsAVersion(string(text), m.edits[path.Dir(at)])
+	if !slices.ContainsFunc(m.descriptors, mayHide) {
 		m.checkTable(string(text))
+	}
+}
+
+// checkIsAVersion demands a saved version of the table, with at most some edits and a larger size on top.
+func (m *contentsModel) checkIsAVersion(text string, edits []modelEdit) {
+	found := false
+	check(m.T, m.observer.Log(m.dir+m.table.name).EachOfFile(m.Context(), func(v client.Version) bool {
+		if v.Info.Size > int64(len(text)) {
+			return true
+		}
+		version := make([]byte, len(text))
+		_, err := m.observer.OpenInfo(*v.Info).ReadAt(m.Context(), version[:v.Info.Size], 0)
+		check(m.T, err)
+		for _, e := range edits {
+			if strings.HasPrefix(text[e.slot*tokenSize:], e.token) {
+				copy(version[e.slot*tokenSize:], e.token)
+			}
+		}
+		found = string(version) == text
+		return !found
+	}))
+	if !found {
+		m.failf("the table never held %q", strings.ReplaceAll(text, "\x00", "."))
 	}
 }
 
