@@ -74,7 +74,7 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 
 // mayBeLog reports whether anybody has appended to n's file, or that is empty, so that a reader can only be waiting for more. The caller holds mu.
 func (n *node) mayBeLog() bool {
-	return n.passedEnd.tail != nil || n.family.isLog || n.info.Size == 0 || saveCountsOf(&n.info).Appends > 0
+	return n.family.isLog || n.info.Size == 0 || saveCountsOf(&n.info).Appends > 0
 }
 
 // savesAtClose reports whether closing a handle must save its file. One that cannot

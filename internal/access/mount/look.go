@@ -58,9 +58,6 @@ func (f *fileSystem) showNewer(ctx context.Context, n *node, newer *client.Info)
 	if d.previewOf != nil || d.isRewrite() && d.size == 0 && d.isCutOvertaken(newer) {
 		return f.preview(ctx, n)
 	}
-	if d.isRewrite() && !d.isBare() {
-		return f.noteTail(ctx, n, newer)
-	}
 	if d.mayBeAppends() {
 		f.notePassedEnd(ctx, n, newer)
 		return nil

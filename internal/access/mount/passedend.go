@@ -17,16 +17,12 @@ import (
 
 // A passedEnd is what looks have found of such appends. It is guarded by fileSystem.mu.
 type passedEnd struct {
-	growth  int64 // since the draft's base
-	tail    *client.File
+	growth  int64    // since the draft's base
 	lookers []uint32 // the threads that have looked the file up, and have yet to ask for its attributes
 }
 
 // unshownGrowth returns by how much n's unsaved writes are known to move. The caller holds mu.
 func (n *node) unshownGrowth() int64 {
-	if n.passedEnd.tail != nil {
-		return n.passedEnd.growth
-	}
 	if n.draft == nil || !n.endMayMove || n.draft.locked || n.refused {
 		return 0
 	}
@@ -68,7 +64,7 @@ func (f *fileSystem) showGrowthToReader(ctx context.Context, n *node) {
 	hasGrown := func(*draft) bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		return n.unshownGrowth() > 0 && n.passedEnd.tail == nil
+		return n.unshownGrowth() > 0
 	}
 	if hasGrown(nil) {
 		_ = f.flushIf(ctx, n, hasGrown) // A failure is for the writer to hear of.
