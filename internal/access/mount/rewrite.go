@@ -4,8 +4,6 @@ package mount
 
 import (
 	"context"
-	"math"
-	"time"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -49,27 +47,4 @@ func (f *fileSystem) rebaseRewrite(ctx context.Context, n *node, newer *client.F
 	d.cut.of = info
 	d.cut.fencedSince = false
 	return d.layOver(ctx, newer, 0)
-}
-
-// longestRewrite is how long a rewrite waits for another machine's, and holds up others.
-const longestRewrite = 10 * time.Second
-
-var rewriteRange = client.Range{Start: math.MaxUint64 - 1, End: math.MaxUint64, Exclusive: true}
-
-// awaitOtherRewrites comes before an open empties n. It keeps other machines' opens waiting until n is saved.
-func (f *fileSystem) awaitOtherRewrites(ctx context.Context, n *node) {
-	id := f.infoOf(n).ID
-	lock := f.client.NewLock(f.pathOf(n), id, client.RangeLock)
-	waiting, cancel := context.WithTimeout(ctx, longestRewrite)
-	defer cancel()
-	if id == 0 || lock.Lock(waiting, rewriteRange) != nil {
-		return
-	}
-	go func() {
-		<-ctx.Done()
-		for began := time.Now(); f.beingWritten(n) && time.Since(began) < longestRewrite; {
-			time.Sleep(time.Millisecond)
-		}
-		_ = lock.Unlock(f.life, rewriteRange) // It fails only if the lock is lost, or the device has stopped.
-	}()
 }
