@@ -31,7 +31,7 @@ func (c *Cluster) Fault(ctx context.Context, op, who string) (int, error) {
 	case "kill":
 		return n, c.kill(n)
 	case "pause":
-		c.Signal(n, syscall.SIGSTOP)
+		c.pause(n)
 		return n, nil
 	case "cut":
 		return n, c.cut(cuts{Isolated: []int{n}})

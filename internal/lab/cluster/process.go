@@ -62,6 +62,16 @@ func paused(pid int) bool {
 	return pending(pid, syscall.SIGSTOP) || strings.HasPrefix(procStatus(pid, "State"), "T")
 }
 
+// pause stops node n, and waits a while for that: its other threads go on until one has had the CPU to take the signal.
+func (c *Cluster) pause(n int) {
+	c.Signal(n, syscall.SIGSTOP)
+	for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(time.Millisecond) {
+		if state := procStatus(c.pid(n), "State"); state == "" || strings.HasPrefix(state, "T") {
+			return
+		}
+	}
+}
+
 // lifeline is a pipe that closes when this process ends, and not before.
 var lifeline = sync.OnceValues(func() (ends [2]*os.File, err error) {
 	ends[0], ends[1], err = os.Pipe()
