@@ -37,8 +37,8 @@ var (
 	// intakeBytes bounds the uploads that a node is passing on.
 	intakeBytes = int64(heap.Buffer(64<<20, 12<<20))
 	// arrivalBytes bounds all clients' requests in memory, those uploads among them, and userArrivalBytes one user's.
-	arrivalBytes     = int64(heap.Buffer(256<<20, 2*wire.MaxFrame))
-	userArrivalBytes = int64(heap.Buffer(64<<20, wire.MaxFrame))
+	arrivalBytes     = int64(heap.Buffer(256<<20, 2*wire.MaxRequest))
+	userArrivalBytes = int64(heap.Buffer(64<<20, wire.MaxRequest))
 	// copyBytes bounds all nodes' requests in memory. Those of up to smallCall bytes, which share
 	// a connection with pings and reads, have smallCallBytes instead.
 	copyBytes      = int64(heap.Buffer(256<<20, wire.MaxFrame))
@@ -57,7 +57,7 @@ var (
 // when a block was used.
 var nodesOnly = []wire.Kind{
 	blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore, blockrpc.KindSeesProbe,
-	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes,
+	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes, blockrpc.KindEndpoint,
 }
 
 func (s *Store) fromNode(conn *wire.Conn) bool {
@@ -152,6 +152,8 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 		return new(s.answerRefill(refill)), nil
 	case blockrpc.KindStore:
 		return new(s.storeName()), nil
+	case blockrpc.KindEndpoint:
+		return new(s.endpointName()), nil
 	case blockrpc.KindSeesProbe:
 		return s.seesProbe(request)
 	case blockrpc.KindBackpressure:
