@@ -94,7 +94,7 @@ func (a *app) serveGoBackend(cmd *cobra.Command, dir string, disk gocache.Disk) 
 	a.giveWay = giveWay
 	// The local folder keeps an entry for days after it has been replaced, so a fresher lookup would gain nothing.
 	serve := func(holding context.Context, c *client.Client) error {
-		return a.withCache(dir, buildcache.MaxStale, func(_ context.Context, store *buildcache.Store) (unconfirmed error) {
+		return a.withCache(dir, buildcache.MaxStale, nil, func(_ context.Context, store *buildcache.Store) (unconfirmed error) {
 			var checking sync.WaitGroup
 			checking.Go(func() { store.Writable(ctx) }) // which warns if PATH is no cache
 			gocache.ServeBackend(ctx, a.stdin, a.stdout, disk, store, func() bool {

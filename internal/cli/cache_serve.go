@@ -50,8 +50,10 @@ programs of this account on this machine, and no web page. Others need its secre
 				return fmt.Errorf("--listen: %w; give a free HOST:PORT of this machine", err)
 			}
 			defer release()
+			promises := buildcache.NewPromises(a.move.brought, a.move.guest.Luggage)
+			a.move.luggage = promises
 			return a.stayAndMove(cmd, func(serving context.Context, c *client.Client) error {
-				return a.withCache(dir, stale, func(_ context.Context, store *buildcache.Store) error {
+				return a.withCache(dir, stale, promises, func(_ context.Context, store *buildcache.Store) error {
 					return a.serveHTTP(serving, store, secret)
 				})(cmd.Context(), c) // What it has taken is saved before it gives way.
 			})

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"strings"
@@ -26,23 +28,40 @@ type move struct {
 	hasHappened bool
 	bookmark    string   // where the command is to go on, or "" until it has begun
 	port        *os.File // on which it serves, or nil
+	luggage     luggage  // or nil
 
 	// These are set where a host runs the command.
-	tellGuest func(bookmark string)
-	host      *move
+	guest   cmdproxy.Streams
+	brought []byte // the guest's luggage
+	host    *move
 
 	// These are a host's.
 	notesPort  atomic.Int32 // on which it swaps notes, or 0
 	isClaimed  atomic.Bool  // it is leaving the home to a mount
-	immovables atomic.Int32 // its guests that would end if it did
+	immovables atomic.Int32 // its guests that would end if it did, or keep it waiting
 }
 
-// mark records where the command is to go on.
-func (m *move) mark(bookmark string) {
-	m.bookmark = bookmark
-	if m.tellGuest != nil {
-		m.tellGuest(bookmark)
+// luggage is what a command's own process remembers for it, wherever it runs.
+type luggage interface {
+	io.Writer
+	Bytes() []byte
+}
+
+func (m *move) pack() []byte {
+	if m.luggage == nil {
+		return nil
 	}
+	return m.luggage.Bytes()
+}
+
+// mark prints some output, and records where the command is to go on after it.
+func (a *app) mark(bookmark string, output []byte) error {
+	a.move.bookmark = bookmark
+	if a.move.host != nil {
+		return a.move.guest.Mark(bookmark, output)
+	}
+	_, err := bytes.NewReader(output).WriteTo(a.stdout)
+	return err
 }
 
 // hostListensAt reports whether the command has moved to a host that has taken over its port for notes.
@@ -81,16 +100,9 @@ func (a *app) stayOnce(ctx context.Context, do job) (movesOn bool, err error) {
 // stayAndMove is stayWithClient for a job that keeps a.move.bookmark, and returns nil when its context ends.
 func (a *app) stayAndMove(cmd *cobra.Command, do job) error {
 	a.move.isPossible = true
+	do = a.untilClaimed(do)
 	for {
-		claimed, giveWay := context.WithCancel(context.Background())
-		a.giveWay = giveWay
-		movesOn, err := a.stayOnce(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			defer context.AfterFunc(claimed, cancel)()
-			return do(ctx, c)
-		})
-		giveWay()
+		movesOn, err := a.stayOnce(cmd.Context(), do)
 		movesOn = a.move.isClaimed.Swap(false) || movesOn
 		if err != nil || !movesOn {
 			return err
@@ -104,11 +116,36 @@ func (a *app) stayAndMove(cmd *cobra.Command, do job) error {
 	}
 }
 
+// untilClaimed makes a job end for a mount's claim. It goes on if a guest has come meanwhile, for which the home would have to wait.
+func (a *app) untilClaimed(do job) job {
+	var stopJob atomic.Pointer[context.CancelFunc]
+	a.giveWay = func() {
+		if stop := stopJob.Load(); stop != nil { // A mount repeats its claim.
+			(*stop)()
+		}
+	}
+	return func(ctx context.Context, c *client.Client) error {
+		for {
+			running, stop := context.WithCancel(ctx)
+			stopJob.Store(&stop)
+			err := do(running, c)
+			wasClaimed := running.Err() != nil && ctx.Err() == nil
+			stop()
+			if err != nil || !wasClaimed {
+				return err
+			}
+			if a.move.immovables.Load() == 0 {
+				a.move.isClaimed.Store(true)
+				return nil
+			}
+		}
+	}
+}
+
 // yieldToMount answers a mount's claim, unless some command would not outlive that.
 func (a *app) yieldToMount(c *client.Client, claim cmdproxy.Request) {
 	allGoOn := a.giveWay != nil && a.move.immovables.Load() == 0 && c.Status().Alarm == nil
 	if allGoOn && claim.Files == cmdproxy.FilesID() {
-		a.move.isClaimed.Store(true)
 		a.giveWay()
 	}
 }
@@ -131,7 +168,7 @@ func (a *app) keepPort(addr string) (release func(), err error) {
 func (a *app) keptSecret() (secret string, isNew bool) {
 	isNew = a.move.bookmark == ""
 	if isNew {
-		a.move.mark(rand.Text())
+		_ = a.mark(rand.Text(), nil) // It fails only if the guest has gone.
 	}
 	return a.move.bookmark, isNew
 }

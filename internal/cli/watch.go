@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"time"
@@ -49,11 +51,11 @@ type watchRow struct {
 	RawTo []byte `json:"to_base64,omitempty"`
 }
 
-func (a *app) printChange(c client.RecentChange, asJSON bool) error {
+func printChange(out io.Writer, c client.RecentChange, asJSON bool) error {
 	if asJSON {
-		return printJSONLine(a.stdout, watchRow{c.Epoch, c.Time, c.User, c.Action, pathInJSON(c.Path), c.To, unlessUTF8(c.To)})
+		return printJSONLine(out, watchRow{c.Epoch, c.Time, c.User, c.Action, pathInJSON(c.Path), c.To, unlessUTF8(c.To)})
 	}
-	_, err := fmt.Fprintln(a.stdout, changeLine(c))
+	_, err := fmt.Fprintln(out, changeLine(c))
 	return err
 }
 
@@ -80,17 +82,20 @@ func (a *app) printChanges(ctx context.Context, c *client.Client, arg string, as
 	if err != nil {
 		return err
 	}
-	mark := func() { a.move.mark(watcher.Bookmark()) }
-	defer mark()
+	var lines bytes.Buffer
 	for {
-		mark()
+		if err := a.mark(watcher.Bookmark(), lines.Bytes()); err != nil {
+			return err
+		}
+		lines.Reset()
 		changes, err := watcher.Next(ctx)
 		if err != nil {
+			_ = a.mark(watcher.Bookmark(), nil) // An earlier one would repeat no line either.
 			return err
 		}
 		for _, change := range changes {
 			change.Time = a.zone.Local(change.Time)
-			if err := a.printChange(change, asJSON); err != nil {
+			if err := printChange(&lines, change, asJSON); err != nil {
 				return err
 			}
 		}

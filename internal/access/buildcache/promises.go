@@ -2,13 +2,11 @@ package buildcache
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,7 +37,7 @@ var errPromiseDelayed = errors.New("an earlier hit has promised this blob, so as
 
 // getPromised is Get for the version of a blob that was promised. It reports whether that has
 // been freed before any byte was written, as it can be under a short retention. The promise is then forgotten.
-func (s *Store) getPromised(ctx context.Context, name string, info client.Info, found func(Entry) io.Writer) (isFreed bool, err error) {
+func (s *Store) getPromised(ctx context.Context, name string, promised promise, found func(Entry) io.Writer) (isFreed bool, err error) {
 	var body countingWriter
 	err = s.breaker.insist(ctx, func(ctx context.Context, p *progress) error {
 		if s.client.InDoubt() { // only a read settles that
@@ -47,12 +45,15 @@ func (s *Store) getPromised(ctx context.Context, name string, info client.Info, 
 				return err
 			}
 		}
-		err := s.deliver(ctx, name, s.client.OpenInfo(info), p, func(e Entry) io.Writer {
-			if body.Writer = found(e); body.Writer == nil {
-				return nil
-			}
-			return &body
-		})
+		blob, err := s.openPromised(ctx, name, promised)
+		if err == nil {
+			err = s.deliver(ctx, name, blob, p, func(e Entry) io.Writer {
+				if body.Writer = found(e); body.Writer == nil {
+					return nil
+				}
+				return &body
+			})
+		}
 		if errors.Is(err, client.ErrExpired) {
 			s.promised.forget(name)
 			isFreed = body.count == 0
@@ -63,6 +64,20 @@ func (s *Store) getPromised(ctx context.Context, name string, info client.Info, 
 		err = fmt.Errorf("%w: %w", err, errPromiseDelayed)
 	}
 	return isFreed, err
+}
+
+func (s *Store) openPromised(ctx context.Context, name string, promised promise) (*client.File, error) {
+	if promised.info != nil {
+		return s.client.OpenInfo(*promised.info), nil
+	}
+	if blob, err := s.index.open(ctx, name); !errors.Is(err, client.ErrNotExist) {
+		return blob, err
+	}
+	then, err := s.client.ViewAt(ctx, promised.epoch)
+	if err != nil {
+		return nil, err
+	}
+	return then.OpenFile(ctx, name)
 }
 
 // promiseOutputs fails with [client.ErrNotExist] if key is an action's, and any of its outputs is gone.
@@ -120,7 +135,7 @@ func (s *Store) promisePresent(ctx context.Context, name string) (*client.File, 
 	if err != nil {
 		return nil, err
 	}
-	s.promised.add(name, promise{blob.Info(), seen})
+	s.promised.add(name, promise{new(blob.Info()), blob.Info().Epoch, seen})
 	s.noteUse(name, blob.Info().AccessTime)
 	return blob, nil
 }
@@ -132,44 +147,4 @@ func readMessage(ctx context.Context, file *client.File) ([]byte, error) {
 	var message bytes.Buffer
 	_, err := file.WriteTo(ctx, &message)
 	return message.Bytes(), err
-}
-
-type promise struct {
-	info client.Info
-	made time.Time
-}
-
-// promises are kept in two generations, by the blob's path. The older is dropped whole.
-type promises struct {
-	mu           sync.Mutex
-	newer, older map[string]*promise
-	newerSince   time.Time
-}
-
-func (ps *promises) add(name string, p promise) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	if len(ps.newer) >= maxPromises || time.Since(ps.newerSince) > promiseLasts {
-		ps.older = ps.newer
-		ps.newer = map[string]*promise{}
-		ps.newerSince = time.Now()
-	}
-	ps.newer[name] = &p
-}
-
-func (ps *promises) get(name string) (info client.Info, found bool) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	p := cmp.Or(ps.newer[name], ps.older[name])
-	if p == nil || time.Since(p.made) > promiseLasts {
-		return info, false
-	}
-	return p.info, true
-}
-
-func (ps *promises) forget(name string) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	delete(ps.newer, name)
-	delete(ps.older, name)
 }

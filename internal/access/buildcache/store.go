@@ -7,6 +7,7 @@
 package buildcache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type Options struct {
 	KeepsCopies bool
 	// Stale is for how long an entry may still be found after another device has replaced or removed it.
 	Stale time.Duration
+	// Promises, if set, are kept and added to.
+	Promises *Promises
 }
 
 // A Store is one cache. It is safe for concurrent use.
@@ -56,13 +59,13 @@ type Store struct {
 	breaker     *breaker
 	upkeep      upkeep
 	index       *index
-	promised    promises
+	promised    *Promises
 	settings    chan settings // holds them, except while somebody looks at them
 }
 
 // Open asks no server. Work in the background lasts until Close.
 func Open(ctx context.Context, c *client.Client, dir string, o Options) *Store {
-	s := &Store{client: c, entries: path.Join(dir, entriesDir), keepsCopies: o.KeepsCopies}
+	s := &Store{client: c, entries: path.Join(dir, entriesDir), keepsCopies: o.KeepsCopies, promised: cmp.Or(o.Promises, new(Promises))}
 	s.settings = make(chan settings, 1)
 	s.settings <- settings{}
 	s.breaker = newBreaker(ctx, o, c, s.entries)
@@ -105,8 +108,8 @@ func (s *Store) Get(ctx context.Context, key string, found func(Entry) io.Writer
 	if err != nil {
 		return err
 	}
-	if info, isPromised := s.promised.get(name); isPromised {
-		if isFreed, err := s.getPromised(ctx, name, info, found); !isFreed {
+	if promised, isPromised := s.promised.get(name); isPromised {
+		if isFreed, err := s.getPromised(ctx, name, promised, found); !isFreed {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package cmdproxy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -72,7 +73,12 @@ func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
 		case wantInput:
 			wanted <- struct{}{}
 		case bookmark:
-			v.bookmark = string(m.Data)
+			v.bookmark = m.Bookmark
+			if _, err := bytes.NewReader(m.Data).WriteTo(s.Out); err != nil {
+				return 0, err
+			}
+		case luggage:
+			s.Luggage.Write(m.Data)
 		case movesOn:
 			v.movesOn = true
 		case exited:

@@ -19,8 +19,11 @@ const maxGuests = 256
 type Streams struct {
 	In       io.Reader
 	Out, Err io.Writer
-	// Only a host has these. Mark tells the guest how far the command has come, and MoveOn to go on elsewhere once this run has ended.
-	Mark   func(bookmark string)
+	// Luggage takes lines that the guest is to bring along when it moves.
+	Luggage io.Writer
+	// Only a host has these. Mark tells the guest how far the command has come with some output, which it gets whole or not at all.
+	// MoveOn tells it to go on elsewhere once this run has ended.
+	Mark   func(bookmark string, output []byte) error
 	MoveOn func()
 }
 
@@ -155,9 +158,11 @@ func (h Host) attend(ctx context.Context, c *borrower, desk *reception) {
 		defer cancel()
 		in.listen()
 	}()
-	mark := func(text string) { l.send(message{Kind: bookmark, Data: []byte(text)}) }
+	mark := func(text string, output []byte) error {
+		return l.send(message{Kind: bookmark, Bookmark: text, Data: output})
+	}
 	moveOn := func() { l.send(message{Kind: movesOn}) }
-	code := h.Run(ctx, r, Streams{in, guestOutput{l, stdout}, guestOutput{l, stderr}, mark, moveOn})
+	code := h.Run(ctx, r, Streams{in, guestOutput{l, stdout}, guestOutput{l, stderr}, guestOutput{l, luggage}, mark, moveOn})
 	l.send(message{Kind: exited, Code: code})
 }
 

@@ -40,6 +40,7 @@ type Request struct {
 	// Movable is set if the command can go on elsewhere from a bookmark, and Moved if it is doing so from Bookmark.
 	Movable, Moved bool
 	Bookmark       string
+	Luggage        []byte   // see Streams
 	port           *os.File // see port.go
 	// SwapsNotes is set for note and compare, which wait for no server and for no reader.
 	SwapsNotes bool
@@ -71,12 +72,14 @@ const (
 	// From the host, before exited.
 	movesOn
 	bookmark
+	luggage
 )
 
 type message struct {
-	Kind kind
-	Data []byte
-	Code int
+	Kind     kind
+	Data     []byte
+	Code     int
+	Bookmark string
 }
 
 // A link carries messages. Any goroutine may send, and one may receive.

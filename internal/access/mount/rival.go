@@ -59,6 +59,7 @@ func (f *fileSystem) admitToRival(n *node, rival *client.Info) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	n.number = n.inode() // They have seen that, and SQLite takes another for a file that was moved.
 	if !allOwn {
 		n.unsaved = client.Attr{ModTime: n.unsaved.ModTime}
 	}
