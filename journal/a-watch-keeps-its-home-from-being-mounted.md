@@ -9,8 +9,8 @@ Date: 2027-01-09. Status: fixed.
 **Fix.** A mount claims the home over its socket. `watch`, `web`, `listen`, `audit --follow` and `cache serve` then give it up, with their guests, and go on as the mount's guests. They move again when that ends.
 Each carries a bookmark: `watch` the last epoch that it has printed, and the servers their secret. A server's port stays open in its own process, which lends it to each host.
 
-**What failed.** An independent test of this fix found that a moved command ended with a killed mount, and `listen` with one that had taken its port. The guest now gets each bookmark at once, and goes on from the last,
-so `watch` may repeat the lines that it was printing at a kill. `listen` leaves its port to the mount until that ends (`watch-ends-with-a-killed-mount-that-took-its-home`, and the scenario on the listener).
+**What failed.** An independent test of this fix found that a moved command ended with a killed mount, and `listen` with one that had taken its port. The guest now gets each bookmark at once, and goes on from the last.
+`listen` leaves its port to the mount until that ends (`watch-ends-with-a-killed-mount-that-took-its-home`, and the scenario on the listener).
 
 **What was not built.** As a guest of `watch`, the mount would end with that. Listening anew on the same port would leave a moment in which another account can take a build cache's port.
 

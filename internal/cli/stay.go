@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -60,8 +59,7 @@ func (a *app) mark(bookmark string, output []byte) error {
 	if a.move.host != nil {
 		return a.move.guest.Mark(bookmark, output)
 	}
-	_, err := bytes.NewReader(output).WriteTo(a.stdout)
-	return err
+	return cmdproxy.WriteLines(a.stdout, output)
 }
 
 // hostListensAt reports whether the command has moved to a host that has taken over its port for notes.

@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // A promise is of one version of a blob. The zero value is one that was forgotten.

@@ -74,7 +74,7 @@ func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
 			wanted <- struct{}{}
 		case bookmark:
 			v.bookmark = m.Bookmark
-			if _, err := bytes.NewReader(m.Data).WriteTo(s.Out); err != nil {
+			if err := WriteLines(s.Out, m.Data); err != nil {
 				return 0, err
 			}
 		case luggage:
@@ -85,6 +85,16 @@ func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
 			return m.Code, nil
 		}
 	}
+}
+
+// WriteLines writes each line by itself, so that no other writer to a pipe comes inside one.
+func WriteLines(out io.Writer, lines []byte) error {
+	for line := range bytes.Lines(lines) {
+		if _, err := out.Write(line); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (v *Visit) feed(in io.Reader, wanted <-chan struct{}) {

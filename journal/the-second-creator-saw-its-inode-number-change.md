@@ -1,0 +1,13 @@
+# The second creator of a file saw its inode number change
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent test of the mount. Two machines opened one new SQLite database, and the later one's connection was read-only for good.
+
+**Cause.** A new file that joins another machine's took that one's number. SQLite takes that for a database that has been moved.
+
+**Fix.** It keeps the number that its programs have seen, for as long as the kernel knows the inode.
+
+**Cost.** Until then the two machines show different numbers for that file.
+
+**Test.** `sqlite-is-read-only-if-another-machine-creates-it-too`, which was seen to fail without the fix.
