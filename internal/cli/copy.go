@@ -148,7 +148,7 @@ func (a *app) putLocal(cmd *cobra.Command, source, target string, f putFlags) er
 	}
 	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
 		if f.sync.Delete {
-			if err := a.checkNoLoss(ctx); err != nil {
+			if err := a.checkNoLoss(ctx, c); err != nil {
 				return f.sync.finish(a, err)
 			}
 		}

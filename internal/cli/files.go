@@ -322,7 +322,7 @@ func (a *app) applyRemoval(cmd *cobra.Command, removed []string, changes ...clie
 		if err := checkSlashes(ctx, c, removed...); err != nil {
 			return err
 		}
-		if err := a.checkNoLoss(ctx); err != nil {
+		if err := a.checkNoLoss(ctx, c); err != nil {
 			return err
 		}
 		return c.ApplyInParts(ctx, changes...)
@@ -330,13 +330,13 @@ func (a *app) applyRemoval(cmd *cobra.Command, removed []string, changes ...clie
 }
 
 // checkNoLoss comes before any command that removes, since what it removes may be the original of a copy that a mount has lost.
-func (a *app) checkNoLoss(ctx context.Context) error {
+func (a *app) checkNoLoss(ctx context.Context, c *client.Client) error {
 	if host := a.mounted.Load(); host != nil {
 		if err := (*host).CheckEarlier(ctx); err != nil {
 			return fmt.Errorf("nothing is removed or moved, as the mount could not save earlier changes (%v): "+
 				"see forkguard status, and then run sync on the mounted folder", err)
 		}
-	} else if err := mount.Unreported(a.home); err != nil {
+	} else if err := mount.Unreported(c, a.home); err != nil {
 		return fmt.Errorf("nothing is removed or moved, as a mount could not save earlier changes (%v): "+
 			"deal with what is kept there, and then remove that folder", err)
 	}

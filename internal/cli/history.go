@@ -231,7 +231,7 @@ anything to people who could not read it then.`,
 				if err := checkSlashes(ctx, c, args...); err != nil {
 					return err
 				}
-				if err := a.checkNoLoss(ctx); err != nil {
+				if err := a.checkNoLoss(ctx, c); err != nil {
 					return err
 				}
 				if a.at == "" {

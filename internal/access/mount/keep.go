@@ -13,22 +13,56 @@ import (
 	"strings"
 	"time"
 
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/kept"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
+// A keeper writes in a home's unsavedDir. Under a passphrase it shows neither names nor contents there.
+// Without one the key would lie beside them, so they are plain files.
+type keeper struct {
+	client *client.Client
+	home   string
+}
+
+func (f *fileSystem) keeper() keeper { return keeper{f.client, f.TempDir} }
+func (q *queue) keeper() keeper      { return keeper{q.client, q.home} }
+
+func (k keeper) write(out io.Writer, contents io.Reader) error {
+	if !client.HasPassphrase(k.home) {
+		_, err := io.Copy(out, contents)
+		return err
+	}
+	encrypted, err := kept.Encrypt(k.client, out)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(encrypted, contents)
+	return errors.Join(err, encrypted.Close())
+}
+
+// replace writes a small file durably.
+func (k keeper) replace(name string, contents io.Reader) error {
+	var stored bytes.Buffer
+	if err := k.write(&stored, contents); err != nil {
+		return err
+	}
+	return durable.WriteFile(name, stored.Bytes())
+}
+
 // keepUnsaved writes a new folder with a list of changes, and a copy of each file
 // that they would have written. It keeps all that it can, on disk, and returns the folder.
-func keepUnsaved(home, report string, tickets []*ticket) (string, error) {
-	return keepChanges(home, report, tickets, func(t *ticket) io.Reader { return bytes.NewReader(t.data) })
+func (k keeper) keepUnsaved(report string, tickets []*ticket) (string, error) {
+	return k.keepChanges(report, tickets, func(t *ticket) io.Reader { return bytes.NewReader(t.data) })
 }
 
 // keepDraft is keepUnsaved for the contents of one file.
-func keepDraft(home, report, at string, contents io.Reader) (string, error) {
-	return keepChanges(home, report, []*ticket{newTicket(actionWrite, at)}, func(*ticket) io.Reader { return contents })
+func (k keeper) keepDraft(report, at string, contents io.Reader) (string, error) {
+	return k.keepChanges(report, []*ticket{newTicket(actionWrite, at)}, func(*ticket) io.Reader { return contents })
 }
 
-func keepChanges(home, report string, tickets []*ticket, contents func(*ticket) io.Reader) (string, error) {
-	parent := filepath.Join(home, unsavedDir)
+func (k keeper) keepChanges(report string, tickets []*ticket, contents func(*ticket) io.Reader) (string, error) {
+	parent := filepath.Join(k.home, unsavedDir)
 	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return parent, err
 	}
@@ -36,14 +70,23 @@ func keepChanges(home, report string, tickets []*ticket, contents func(*ticket) 
 	if err != nil {
 		return parent, err
 	}
+	// What is encrypted has other names, so that no script takes it for the file itself.
+	isEncrypted := client.HasPassphrase(k.home)
+	listName := "changes.txt"
+	if isEncrypted {
+		listName = "changes"
+	}
 	var errs []error
 	var list bytes.Buffer
 	fmt.Fprintf(&list, "%s\n\n", report)
 	for i, t := range tickets {
 		fmt.Fprintf(&list, "%s\t%s", t.action, strings.Join(t.paths, "\t"))
 		if t.action == actionWrite {
-			name := fmt.Sprintf("%04d-%.60s", i, path.Base(t.paths[0]))
-			if err := keepFile(filepath.Join(dir, name), contents(t)); err != nil {
+			name := fmt.Sprintf("%04d", i)
+			if !isEncrypted {
+				name += fmt.Sprintf("-%.60s", path.Base(t.paths[0]))
+			}
+			if err := k.keepFile(filepath.Join(dir, name), contents(t)); err != nil {
 				errs = append(errs, err)
 				name = "(no copy could be kept)"
 			}
@@ -51,8 +94,8 @@ func keepChanges(home, report string, tickets []*ticket, contents func(*ticket) 
 		}
 		fmt.Fprintln(&list)
 	}
-	errs = append(errs, durable.WriteFile(filepath.Join(dir, "changes.txt"), list.Bytes()))
-	errs = append(errs, durable.SyncDir(parent), durable.SyncDir(home))
+	errs = append(errs, k.replace(filepath.Join(dir, listName), &list))
+	errs = append(errs, durable.SyncDir(parent), durable.SyncDir(k.home))
 	return dir, errors.Join(errs...)
 }
 
@@ -64,12 +107,12 @@ func discardKept(home, dir string) {
 }
 
 // keepFile writes a whole copy or none.
-func keepFile(name string, contents io.Reader) error {
+func (k keeper) keepFile(name string, contents io.Reader) error {
 	out, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(out, contents)
+	err = k.write(out, contents)
 	if err := errors.Join(err, out.Sync(), out.Close()); err != nil {
 		return errors.Join(err, os.Remove(name))
 	}

@@ -39,7 +39,7 @@ func newDisk(t *testing.T) (dir string, losePower func() error) {
 
 func TestTheListOfKeptChangesOutlivesAPowerCut(t *testing.T) {
 	home, losePower := newDisk(t)
-	dir, err := keepUnsaved(home, "the lease was lost", []*ticket{newTicket(actionMkdir, "/a/new")})
+	dir, err := keeper{home: home}.keepUnsaved("the lease was lost", []*ticket{newTicket(actionMkdir, "/a/new")})
 	if err := errors.Join(err, losePower()); err != nil {
 		t.Fatal(err)
 	}
@@ -72,7 +72,7 @@ func TestAClosedFileIsSavedOrCanBeKeptWithNoServer(t *testing.T) {
 				got, _, err = b.cluster.Client("bob").ReadFile(t.Context(), "/d/f")
 			} else {
 				b.cluster.Stop(0)
-				dir, errKeep := keepUnsaved(home, "the mount has ended", b.fs.queue.tickets)
+				dir, errKeep := keeper{home: home}.keepUnsaved("the mount has ended", b.fs.queue.tickets)
 				b.check(errKeep)
 				got, err = os.ReadFile(filepath.Join(dir, "0000-f"))
 			}
@@ -85,7 +85,7 @@ func TestAClosedFileIsSavedOrCanBeKeptWithNoServer(t *testing.T) {
 
 func TestACopyThatFailedIsNotListedAsKept(t *testing.T) {
 	write := newTicket(actionWrite, "/f\x00") // No copy can have that name.
-	dir, err := keepUnsaved(t.TempDir(), "the lease was lost", []*ticket{write})
+	dir, err := keeper{home: t.TempDir()}.keepUnsaved("the lease was lost", []*ticket{write})
 	if err == nil {
 		t.Error("the failure was not reported")
 	}

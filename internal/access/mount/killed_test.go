@@ -112,14 +112,14 @@ func TestALossIsReportedOnceAfterAnyNumberOfRestarts(t *testing.T) {
 	for range 3 {
 		b.restart()
 		b.walkTo("lock")
-		if status := b.fs.Unlink(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, "lock"); status != fuse.EIO || Unreported(b.home) == nil {
-			t.Fatalf("a removal has ended with %v, and a command would hear of %v", status, Unreported(b.home))
+		if status := b.fs.Unlink(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, "lock"); status != fuse.EIO || Unreported(b.fs.client, b.home) == nil {
+			t.Fatalf("a removal has ended with %v, and a command would hear of %v", status, Unreported(b.fs.client, b.home))
 		}
 	}
 	if status := b.syncRoot(); status != fuse.EIO {
 		t.Fatalf("fsync has ended with %v", status)
 	}
 	b.restart()
-	b.check(Unreported(b.home))
+	b.check(Unreported(b.fs.client, b.home))
 	b.wantOK(b.syncRoot())
 }

@@ -17,6 +17,8 @@ import (
 // losses are the deferred changes that were not saved, by who has yet to hear of them. They outlive
 // the mount that had them, so any mount may have some: see unreported.go. Their lock is taken after all others.
 type losses struct {
+	keeper keeper
+
 	mu        sync.Mutex
 	untold    error            // the last, until any fsync has reported it
 	byProcess map[uint32]error // for each process that made one, until its own fsync has
@@ -35,7 +37,9 @@ type lostPath struct {
 	MadeDir   bool
 }
 
-func newLosses() *losses { return &losses{byProcess: map[uint32]error{}, byPath: map[string]loss{}} }
+func newLosses(k keeper) *losses {
+	return &losses{keeper: k, byProcess: map[uint32]error{}, byPath: map[string]loss{}}
+}
 
 // add records that a ticket was not saved.
 func (l *losses) add(t *ticket, err error) {

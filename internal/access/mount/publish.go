@@ -134,7 +134,7 @@ func (f *fileSystem) keepCopy(n *node, cause error) {
 	var dir string
 	err := f.scratch.checkRoom(d.size)
 	if err == nil {
-		dir, err = keepDraft(home, "Writes to an open file were not saved: "+cause.Error(), at, io.NewSectionReader(draftReader{f.life, d}, 0, d.size))
+		dir, err = f.keeper().keepDraft("Writes to an open file were not saved: "+cause.Error(), at, io.NewSectionReader(draftReader{f.life, d}, 0, d.size))
 	}
 	if err != nil {
 		discardKept(home, dir)

@@ -24,12 +24,12 @@ func KeepDeferredReplacements(c *client.Client, home string, logger *slog.Logger
 	if len(kept) == 0 {
 		return nil
 	}
-	q := &queue{home: home, log: logger}
+	q := &queue{client: c, home: home, log: logger}
 	if err := q.keepDamaged(left.damaged); err != nil {
 		return err
 	}
 	const report = "deferred changes were not saved, since they may depend on saves that were cut off"
-	dir, err := keepUnsaved(home, report, kept)
+	dir, err := q.keeper().keepUnsaved(report, kept)
 	if err != nil {
 		discardKept(home, dir)
 		return err

@@ -95,12 +95,12 @@ func (q *queue) keepDamaged(part []byte) error {
 		return nil
 	}
 	const report = "the log of deferred changes was damaged or cut short, and any later changes are lost. What is left of them is in the file \"log\", encrypted with the device's key"
-	dir, err := keepUnsaved(q.home, report, nil)
+	dir, err := q.keeper().keepUnsaved(report, nil)
 	if err != nil {
 		return err
 	}
 	anywhere := newTicket(actionWrite, "/")
-	if err := storeLoss(&lossError{report: report, folder: dir}, []*ticket{anywhere}); err != nil {
+	if err := q.keeper().storeLoss(&lossError{report: report, folder: dir}, []*ticket{anywhere}); err != nil {
 		return err
 	}
 	q.log.Warn("some deferred changes could not be read", "kept in", dir)

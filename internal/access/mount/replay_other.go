@@ -13,7 +13,7 @@ import (
 func SaveDeferred(context.Context, *client.Client, string, *slog.Logger) error { return nil }
 
 // Unreported returns nil where there are no mounts.
-func Unreported(string) error { return nil }
+func Unreported(*client.Client, string) error { return nil }
 
 // FencedByEarlierMounts returns ctx where there are no mounts.
 func FencedByEarlierMounts(ctx context.Context, _ string) context.Context { return ctx }

@@ -10,7 +10,8 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 // filesWith returns the files below a folder that have some text.
@@ -39,10 +40,9 @@ func TestTheLogOfDeferredChangesIsEncrypted(t *testing.T) {
 }
 
 func TestACopyOfUnsavedWritesIsEncrypted(t *testing.T) {
-	openbug.Expect(t)
 	const text = "the text of a secret"
 	b := newLockBench(t)
-	b.fs.TempDir = t.TempDir()
+	b.usePassphrase()
 	_, status := b.fs.Write(nil, b.openToWrite(b.file), []byte(text))
 	b.wantOK(status)
 	b.fs.keepCopy(b.file, client.ErrLockLost)
@@ -50,6 +50,25 @@ func TestACopyOfUnsavedWritesIsEncrypted(t *testing.T) {
 		t.Fatal("no copy was kept")
 	}
 	if found := b.filesWith(b.fs.TempDir, text); len(found) > 0 {
-		openbug.Shown(t, "%v show the text", found)
+		t.Errorf("%v show the text", found)
+	}
+}
+
+// usePassphrase gives the mount a home whose key is under one.
+func (b lockBench) usePassphrase() {
+	b.fs.TempDir = b.TempDir()
+	b.check(home.Dir(b.fs.TempDir).SetKey(format.NewPrivateKey([32]byte{}), []byte("words")))
+}
+
+func TestTheRecordOfALossIsEncrypted(t *testing.T) {
+	const at = "/the-name-of-a-secret"
+	b := newLockBench(t)
+	b.usePassphrase()
+	b.check(newQueue(b.fs.client, b.fs.Options, nil).keep(&lossError{report: at}, []*ticket{newTicket(actionWrite, at)}))
+	if found := b.filesWith(b.fs.TempDir, at); len(found) > 0 {
+		t.Errorf("%v show the name", found)
+	}
+	if b.fs.keeper().loadLosses().byPath[at].err == nil {
+		t.Error("the next mount does not know the path")
 	}
 }

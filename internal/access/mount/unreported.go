@@ -7,6 +7,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,8 +15,8 @@ import (
 	"syscall"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/kept"
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
-	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // A loss is in the home before its changes leave the log, and stays until all whom it concerns have heard of it.
@@ -53,22 +54,22 @@ type unreported struct {
 
 // Unreported returns a loss of deferred changes that no fsync has reported to those concerned, or nil.
 // It comes before a removal or a rename on a home that has no mount.
-func Unreported(home string) error { return loadLosses(home).unheard() }
+func Unreported(c *client.Client, home string) error { return keeper{c, home}.loadLosses().unheard() }
 
 // storeLoss records that nobody has heard that some tickets were not saved.
-func storeLoss(e *lossError, tickets []*ticket) error {
-	l := newLosses()
+func (k keeper) storeLoss(e *lossError, tickets []*ticket) error {
+	l := newLosses(k)
 	for _, t := range tickets {
 		l.add(t, e)
 	}
-	return l.partOf(e).store(e.folder)
+	return l.partOf(e).store(k, e.folder)
 }
 
 // storeAll brings the home up to date. The caller holds mu.
 func (l *losses) storeAll() {
 	l.stored = slices.DeleteFunc(l.stored, func(e *lossError) bool {
 		left := l.partOf(e)
-		_ = left.store(e.folder) // At worst the next mount reports it again.
+		_ = left.store(l.keeper, e.folder) // At worst the next mount reports it again.
 		return left.isEmpty()
 	})
 }
@@ -91,7 +92,7 @@ func (l *losses) partOf(e *lossError) *unreported {
 
 func (u *unreported) isEmpty() bool { return !u.Untold && len(u.Processes) == 0 && len(u.Paths) == 0 }
 
-func (u *unreported) store(folder string) error {
+func (u *unreported) store(k keeper, folder string) error {
 	name := filepath.Join(folder, unreportedName)
 	if u.isEmpty() {
 		return os.Remove(name)
@@ -100,15 +101,15 @@ func (u *unreported) store(folder string) error {
 	if err := gob.NewEncoder(&data).Encode(u); err != nil {
 		return err
 	}
-	return durable.WriteFile(name, data.Bytes())
+	return k.replace(name, &data)
 }
 
 // loadLosses returns those that earlier mounts and commands have left unreported in a home.
-func loadLosses(home string) *losses {
+func (k keeper) loadLosses() *losses {
 	hasEnded := func(process uint32) bool { return kernel.Thread(process).HasEnded() }
-	l := newLosses()
-	for _, folder := range Unsaved(home) {
-		u := readUnreported(folder)
+	l := newLosses(k)
+	for _, folder := range Unsaved(k.home) {
+		u := k.readUnreported(folder)
 		if u == nil {
 			continue
 		}
@@ -129,13 +130,17 @@ func loadLosses(home string) *losses {
 }
 
 // readUnreported returns nil if a folder has no such loss. One that cannot be read concerns the whole tree.
-func readUnreported(folder string) *unreported {
+func (k keeper) readUnreported(folder string) *unreported {
 	data, err := os.ReadFile(filepath.Join(folder, unreportedName))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil
 	}
+	var plain io.Reader
+	if err == nil {
+		plain, err = kept.Open(k.client, bytes.NewReader(data))
+	}
 	u := new(unreported)
-	if err != nil || gob.NewDecoder(bytes.NewReader(data)).Decode(u) != nil {
+	if err != nil || gob.NewDecoder(plain).Decode(u) != nil {
 		return &unreported{Report: "some deferred changes were not saved", Untold: true, Paths: map[string]lostPath{"/": {}}}
 	}
 	return u

@@ -3,13 +3,15 @@ package mount
 import (
 	"os"
 	"path/filepath"
+
+	"forkguard.dev/forkguard/internal/access/kept"
 )
 
 // unsavedDir is the folder in the home that has deferred changes which were not saved.
-const unsavedDir = "unsaved"
+const unsavedDir = kept.Dir
 
 // Unsaved returns the folders in a home in which mounts have kept changes that
-// they deferred and could not save. Each has a file changes.txt that lists them.
+// they deferred and could not save. Each has a file that lists them.
 func Unsaved(home string) []string {
 	parent := filepath.Join(home, unsavedDir)
 	entries, _ := os.ReadDir(parent) // Mostly there is no such folder.

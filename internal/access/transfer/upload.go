@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/kept"
 )
 
 // AttrOf returns what is kept of a local file's attributes.
@@ -54,10 +55,19 @@ func UploadFile(ctx context.Context, c *client.Client, local, name string, o Obs
 	}
 	var content *client.Content
 	info, err := readVersion(local, 0, o, func(r io.Reader, _ fs.FileInfo) (err error) {
-		content, err = Upload(ctx, c, name, local, r, o)
+		content, err = uploadVersion(ctx, c, name, local, r, o)
 		return err
 	})
 	return content, info, err
+}
+
+// uploadVersion is Upload for a local file, which may be one that a mount has kept in a home, and encrypted.
+func uploadVersion(ctx context.Context, c *client.Client, name, local string, r io.Reader, o Observer) (*client.Content, error) {
+	plain, err := fromDisk(o, func() (io.Reader, error) { return kept.OpenIfInHome(c, local, r) })
+	if err != nil {
+		return nil, err
+	}
+	return Upload(ctx, c, name, local, plain, o)
 }
 
 // A file that changes is read maxReads times, with a pause for its writer to finish.

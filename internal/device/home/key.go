@@ -92,3 +92,9 @@ func (d Dir) Key(passphrase func() ([]byte, error)) (format.PrivateKey, error) {
 	}
 	return key, err
 }
+
+// HasPassphrase reports whether the key is under one now.
+func (d Dir) HasPassphrase() bool {
+	file, _ := os.ReadFile(d.path(keyFile)) // A job has no such file.
+	return keyfile.LooksSealed(file)
+}
