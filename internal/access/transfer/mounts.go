@@ -1,9 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/moby/sys/mountinfo"
 )
@@ -17,9 +20,9 @@ const mountType = "fuse.forkguard"
 // A walk goes into no mount of Forkguard that it meets, since that may show what the transfer
 // itself saves, or be the place that it is fetched from. It may start inside one.
 type boundary struct {
-	top    string                     // the real path of the tree
-	mounts map[string]*mountinfo.Info // the uppermost at each place
-	output string                     // where the saved directory shows in the tree, if it does
+	top    string            // the real path of the tree
+	mounts map[string]string // the directory of Forkguard that each mount point shows, or ""
+	output string            // where the saved directory shows in the tree, if it does
 }
 
 func newBoundary(local string) (*boundary, error) {
@@ -27,23 +30,67 @@ func newBoundary(local string) (*boundary, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &boundary{top: top, mounts: map[string]*mountinfo.Info{}}
 	all, _ := mountinfo.GetMounts(nil) // there is no table without /proc
+	return boundaryAmong(top, all), nil
+}
+
+func boundaryAmong(top string, all []*mountinfo.Info) *boundary {
+	b := &boundary{top: top, mounts: map[string]string{}}
 	for _, m := range all {
-		b.mounts[m.Mountpoint] = m
+		b.mounts[m.Mountpoint] = ""
+		if m.FSType == mountType {
+			b.mounts[m.Mountpoint] = m.Root
+		}
 	}
-	return b, nil
+	for _, m := range all {
+		b.lookThrough(m)
+	}
+	return b
+}
+
+// lookThrough notes where an overlay or bindfs shows a mount of Forkguard again.
+func (b *boundary) lookThrough(m *mountinfo.Info) {
+	var sources []string
+	switch {
+	case m.FSType == "overlay":
+		for option := range strings.SplitSeq(m.VFSOptions, ",") {
+			if name, dirs, _ := strings.Cut(option, "="); name == "lowerdir" || name == "lowerdir+" {
+				sources = append(sources, strings.Split(strings.ReplaceAll(dirs, `\040`, " "), ":")...)
+			}
+		}
+	case m.FSType == "fuse" || m.FSType == "fuse.bindfs":
+		sources = []string{m.Source}
+		for place, shown := range maps.Clone(b.mounts) { // It also shows the mounts below its source.
+			if below, _ := filepath.Rel(filepath.Join(m.Source, m.Root), place); shown != "" && filepath.IsLocal(below) {
+				b.mounts[filepath.Join(m.Mountpoint, below)] = shown
+			}
+		}
+	}
+	for _, source := range sources {
+		if shown := b.shownAt(source); shown != "" {
+			b.mounts[m.Mountpoint] = cmp.Or(b.mounts[m.Mountpoint], path.Join(shown, m.Root))
+		}
+	}
+}
+
+// shownAt returns the path in Forkguard that a local one shows, or "".
+func (b *boundary) shownAt(local string) string {
+	for place := filepath.Clean(local); ; place = filepath.Dir(place) {
+		shown, isMount := b.mounts[place]
+		if shown != "" {
+			below, _ := filepath.Rel(place, local)
+			return path.Join(shown, below)
+		}
+		if isMount || place == filepath.Dir(place) {
+			return ""
+		}
+	}
 }
 
 // savingAs finds the directory name in the local tree, if the tree is in a mount.
 func (b *boundary) savingAs(name string) {
-	place := b.top
-	for b.mounts[place] == nil && place != "/" {
-		place = filepath.Dir(place)
-	}
-	if m := b.mounts[place]; m != nil && m.FSType == mountType {
-		below, _ := filepath.Rel(place, b.top)
-		b.output, _ = filepath.Rel(path.Join(m.Root, below), name)
+	if shown := b.shownAt(b.top); shown != "" {
+		b.output, _ = filepath.Rel(shown, name)
 	}
 }
 
@@ -56,7 +103,7 @@ func (b *boundary) holdsOutput() bool { return filepath.IsLocal(b.output) && b.o
 // check fails for an entry, given by its path from the top, that is not part of the tree.
 func (b *boundary) check(relative string) error {
 	local := filepath.Join(b.top, relative)
-	if m := b.mounts[local]; m != nil && m.FSType == mountType {
+	if b.mounts[local] != "" {
 		return fmt.Errorf("%s is a mount of Forkguard, which is entered only if it is named", local)
 	}
 	if relative == b.output {
