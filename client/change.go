@@ -197,6 +197,9 @@ func (h Change) IfVersion(version uint64) Change { return h.require(format.IfVer
 // IfID refuses the update unless the entry at the path has that ID.
 func (h Change) IfID(id uint64) Change { return h.require(format.IfID, id) }
 
+// IfTree refuses the update unless the entry at the path is a directory with that Tree.
+func (h Change) IfTree(tree [32]byte) Change { return h.require(format.IfTree, format.HashStart(tree)) }
+
 // FromZone says that the change holds data of the directory with that [Info.Zone]. The update is refused with
 // ErrPermission if that directory has since lost its own readers, so that the data goes under no other keys.
 func (h Change) FromZone(zone uint32) Change {

@@ -13,8 +13,11 @@ The first attempt emptied that directory for it, and a further test showed that 
 
 What has no room beside such a file waits for that one update too.
 
-**Still open.** A quota needs room for both if the exchange has more changes than one update, 4,096: `put-cannot-exchange-a-large-directory`. That worked before, by deleting first, which is this very bug.
-With no room for both, and more than one update, some state in between has lost old entries and lacks new ones, and a kill or a refusal leaves it so. `RemoveAll` is one change, but it has no condition on what is inside,
-so it would erase what a colleague saves there meanwhile. The refusal is clear and loses nothing, as it is for any file that has moved under a full quota.
+A directory with more entries than an update has changes, 4,096, goes in one `RemoveAll`. That has a new condition, on the directory's hash, so it erases nothing that a colleague saves there meanwhile.
+`put-cannot-exchange-a-large-directory` was seen to fail without it, and `TestARemovalOnConditionOfATreeSparesLaterSaves` tests the condition. A lease in its place would not have held off the same home's mount.
+
+**Still open.** The mirror image needs room for both, if over 4,096 new entries have none beside the file: `put-cannot-exchange-a-file-for-a-large-directory`.
+Each new entry takes a change, so that takes two updates. The quota refuses the first unless it deletes the file, and the state in between has then lost the old entry and lacks new ones, which is this very bug.
+The refusal is clear and loses nothing, as it is for any file that has moved under a full quota.
 
 **Test.** `get-deletes-before-a-file-that-fails`, both `put-delete-cannot-replace-*` scenarios, both `*-removes-a-file-before-the-directory-in-its-place-is-filled`, both `failed-*` scenarios of transfers, `put-lists-files-as-saved-and-takes-them-back`, `put-deletes-a-directory-before-a-second-exchange-is-refused`, `TestAPutDeletesNothingIfADirectorysSuccessorIsRefused`.

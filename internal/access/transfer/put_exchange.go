@@ -68,15 +68,53 @@ func (p *putter) exchange() error {
 	if !p.isComplete() {
 		return nil
 	}
+	var inside []edit
+	if countChanges(batch) > client.MaxChanges {
+		batch, inside = removingWhole(batch, p.treesOf(unstaged))
+	}
 	if countChanges(batch) > client.MaxChanges {
 		return &fs.PathError{Op: "put", Path: batch[len(batch)-1].name, Err: client.ErrOverQuota}
 	}
 	if err := p.apply(batch); err != nil {
 		return err
 	}
+	for _, e := range inside {
+		p.Report(*e.report)
+	}
 	p.displaced = nil
 	p.crowded = crowded{}
 	return nil
+}
+
+// treesOf returns what some directories held when the transfer looked, by their paths.
+func (p *putter) treesOf(dirs []savedExtra) map[string][32]byte {
+	trees := map[string][32]byte{}
+	for _, dir := range dirs {
+		_, name := p.paths(dir.relative)
+		trees[name] = dir.info.Tree
+	}
+	return trees
+}
+
+// removingWhole has each of some directories go in one change, on condition that it holds what it did.
+// It also returns the edits for which that stands.
+func removingWhole(batch []edit, trees map[string][32]byte) (short, inside []edit) {
+	due := map[string]bool{}
+	for name := range trees {
+		due[name] = true
+	}
+	for _, e := range batch {
+		if due[e.name] { // Its entries have come before, and its successor follows.
+			e.changes = []client.Change{client.RemoveAll(e.name).IfTree(trees[e.name])}
+			delete(due, e.name)
+		}
+		if isInAny(due, e.name) {
+			inside = append(inside, e)
+		} else {
+			short = append(short, e)
+		}
+	}
+	return short, inside
 }
 
 func countChanges(batch []edit) (n int) {

@@ -43,6 +43,7 @@ const (
 	IfAbsent            // exclusive create
 	IfVersion           // compare and swap
 	IfID                // it is still the same file, whatever was written to it
+	IfTree              // it is a directory, and nothing below it has changed
 	conditions
 )
 
@@ -51,7 +52,7 @@ type Change struct {
 	Action Action
 	Path   Path
 	If     Condition
-	Stamp  Stamp // what IfVersion and IfID compare with
+	Stamp  Stamp // what the condition compares with; for IfTree, a HashStart
 	To     Path
 	Name   []byte // encrypted: the last name of Path or, if there is one, of To
 	// A new entry takes all of Attr, and an old one the parts named by Fields.

@@ -146,6 +146,8 @@ func (ed *editor) change(c *format.Change) format.Status {
 		return format.Exists
 	case c.If == format.IfVersion && entry.Version != c.Stamp, c.If == format.IfID && entry.ID != c.Stamp:
 		return format.Conflict
+	case c.If == format.IfTree && (!leaf.IsDir() || format.HashStart(leaf.Children().Hash()) != uint64(c.Stamp)):
+		return format.Conflict
 	case c.Action == format.Check:
 		return format.OK
 	case c.Action == format.HardLink:
