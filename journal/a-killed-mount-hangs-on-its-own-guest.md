@@ -14,9 +14,13 @@ The way without root has not been run, as our machines keep `/dev/fuse` for root
 A SIGKILL that also reaches the shell, as one for a whole control group does, can leave the hang too. So the shell's command line does not have the program's name, which `pkill -f` would match
 (`TestTheWatchdogDoesNotGoByTheProgramsName`).
 
-## What is still open
+## When the watchdog is killed too
 
-Date: 2027-01-09. `killed-mount-hangs-without-its-watchdog` kills both processes, and is expected to fail. It stands in for a user who cannot abort, which we cannot run.
+Date: 2027-01-09. Status: fixed, but for a user who may not abort. We cannot run that case.
+
+Any command that waits for the host, the next mount too, now looks once a second whether that has been killed. It then aborts the connection through the host's own descriptor, in `/proc`.
+A connection's number in the home would not do: by then it could be another mount's. `killed-mount-hangs-without-its-watchdog` was seen to fail without this.
+It does not help a command that cannot see the host's process, as from another container.
 
 Once a request has been read, its thread waits for the answer through SIGKILL, and all threads share the table that has `/dev/fuse`. These were weighed, and none was built:
 
@@ -25,3 +29,4 @@ Once a request has been read, its thread waits for the answer through SIGKILL, a
 | Linux 6.15's timeout for requests | It also aborts a live mount whose servers are away for that long. |
 | A second process that alone has `/dev/fuse` | Every request would pass through it. |
 | Guests do their own file I/O | The right fix. It is all of `transfer`. |
+| Only some threads have `/dev/fuse`, in tables of their own | Their number must be fixed before the mount starts, since closing a copied descriptor is a request. Notices can wait for requests that send notices, so a live mount could deadlock. |

@@ -3,7 +3,7 @@
 # Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && mkdir $T/q || exit 2
-head -c 1000000 /dev/urandom >$T/q/model
-as alice put -r $T/q /q && as alice quota set --bytes 1MB /q || exit 2
-rm $T/q/model; mkdir $T/q/model; for i in $(seq 4100); do echo $i >$T/q/model/$i; done
+fill() { mkdir $T/q/$1 && (cd $T/q/$1 && seq 4100 | xargs touch) && echo text >$T/q/$2; }
+fill one other && as alice put -r $T/q /q && as alice quota set --files 4102 /q || exit 2
+rm -r $T/q/*; fill other one || exit 2
 as alice put -r --delete $T/q /q 2>$T/said || { tail -n 1 $T/said; exit 1; }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package cmdproxy
+
+import "net"
+
+func freeIfKilled(*net.UnixConn) {}
