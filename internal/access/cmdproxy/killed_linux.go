@@ -1,7 +1,6 @@
 package cmdproxy
 
 import (
-	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -20,6 +19,9 @@ const killedPoll = time.Second
 
 var abortFile = regexp.MustCompile(`^(/sys/fs/fuse/connections)?/\d+/abort$`)
 
+// wasKilled matches the status of a process whose first thread has ended, or has SIGKILL pending.
+var wasKilled = regexp.MustCompile(`(?m)^(State:\tZ|SigPnd:\t\w*[13579bdf]\w\w$)`)
+
 // freeIfKilled watches the host at the other end for as long as c is open.
 func freeIfKilled(c *net.UnixConn) {
 	time.AfterFunc(killedPoll, func() {
@@ -30,7 +32,7 @@ func freeIfKilled(c *net.UnixConn) {
 			return
 		}
 		process := fmt.Sprint("/proc/", host.Pid)
-		if status, _ := os.ReadFile(process + "/status"); bytes.Contains(status, []byte("\nState:\tZ")) {
+		if status, _ := os.ReadFile(process + "/status"); wasKilled.Match(status) {
 			abortMountOf(process)
 		}
 		freeIfKilled(c)
