@@ -15,6 +15,12 @@ Each carries a bookmark: `watch` the last epoch that it has printed, and the ser
 **What was not built.** As a guest of `watch`, the mount would end with that. Listening anew on the same port would leave a moment in which another account can take a build cache's port.
 
 **Left.** Nothing moves under an alarm, for a mount of another account or container, or while `mount --at` or a command that streams its input runs there: those would end (`mount-of-the-past-keeps-its-home-from-being-mounted` is expected to fail).
-HTTP requests that are under way at a move are cut off.
+Three ways to mend that were weighed, and none was built:
+
+| option | |
+| --- | --- |
+| Mount the past anew in the other process | Its open files and working directories die. |
+| Run the present as its guest | A signal to the past would end the present. And a home's locks and deferred changes pass from one mount to the next by the end of a process, so a holder that outlived its mount would not be fenced. |
+| Hand over `/dev/fuse` with all nodes and handles | Right, and as large as a feature. |
 
 **Test.** `watch-keeps-its-home-from-being-mounted`.

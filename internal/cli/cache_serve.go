@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,7 +22,7 @@ import (
 const minSecret = 16
 
 func newCacheServe(a *app) *cobra.Command {
-	var listen, secretFile string
+	var listen, secretFile, secret string
 	var stale time.Duration
 	cmd := &cobra.Command{
 		Use:   "serve PATH",
@@ -30,7 +31,7 @@ func newCacheServe(a *app) *cobra.Command {
 programs of this account on this machine, and no web page. Others need its secret.` + cacheHelp,
 		Example: "  read -r url < <(forkguard cache serve /cache/bazel) && bazel build --remote_cache=$url //...",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			dir := remote(args[0])
 			if err := a.prepareCache(cmd, dir); err != nil {
 				return err
@@ -41,9 +42,11 @@ programs of this account on this machine, and no web page. Others need its secre
 			if a.guest != nil && a.guest.foreign {
 				return errors.New("the process that holds this home would serve the cache, and that is in another account or container: use a home of its own")
 			}
-			secret, err := a.readSecret(secretFile)
-			if err != nil {
-				return err
+			if a.hosted == nil { // The file may be a pipe, or be gone by the time of a move.
+				if secret, err = a.readSecret(secretFile); err != nil {
+					return err
+				}
+				a.args = slices.Insert(a.args, 0, "--guest-secret="+secret)
 			}
 			release, err := a.keepPort(listen)
 			if err != nil {
@@ -61,6 +64,8 @@ programs of this account on this machine, and no web page. Others need its secre
 	}
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `HOST:PORT` to serve on; another account can take a fixed port first")
 	cmd.Flags().StringVar(&secretFile, "secret-file", "", "admit other accounts and machines that send the secret in this `file`")
+	cmd.Flags().StringVar(&secret, "guest-secret", "", "how a guest tells its host what readSecret found")
+	cmd.Flags().MarkHidden("guest-secret")
 	// --stale saves each hit its lookup, which can halve a warm build's time. It is off because an entry that was
 	// removed as bad is then still served for a while. Turn it on far from the servers, for a cache that is written all
 	// the time; a quiet one gets the same from a lease. See journal/build-caches.md.
@@ -105,6 +110,7 @@ func (a *app) serveHTTP(ctx context.Context, store *buildcache.Store, secret str
 		}
 	})
 	return server.Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer a.move.holdOff()()
 		http.StripPrefix(server.Prefix(r), store).ServeHTTP(w, r)
 	}))
 }

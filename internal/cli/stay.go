@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -37,7 +38,7 @@ type move struct {
 	// These are a host's.
 	notesPort  atomic.Int32 // on which it swaps notes, or 0
 	isClaimed  atomic.Bool  // it is leaving the home to a mount
-	immovables atomic.Int32 // its guests that would end if it did, or keep it waiting
+	immovables atomic.Int32 // its guests and requests that would end if it did, or keep it waiting
 }
 
 // luggage is what a command's own process remembers for it, wherever it runs.
@@ -51,6 +52,13 @@ func (m *move) pack() []byte {
 		return nil
 	}
 	return m.luggage.Bytes()
+}
+
+// holdOff keeps the home from being given to a mount until done is called.
+func (m *move) holdOff() (done func()) {
+	host := cmp.Or(m.host, m)
+	host.immovables.Add(1)
+	return func() { host.immovables.Add(-1) }
 }
 
 // mark prints some output, and records where the command is to go on after it.

@@ -265,6 +265,10 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 			return nil // the file changed between the kernel's two lookups of one name
 		}
 		if r.replaced != nil && isSameEntry(new(f.infoOf(r.node)), new(f.infoOf(r.replaced))) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			r.node.dropName(dir, from) // or each name would keep its own node
+			r.replaced.dropName(r.to, to)
 			return syscall.ESTALE // Once the kernel has looked again, it knows that there is nothing to do.
 		}
 		if err := f.permitRename(ctx, caller(in.Caller), &r); err != nil {

@@ -1,0 +1,13 @@
+# A mount cut off a cache's requests
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent test of commands. An upload to `cache serve` got a broken pipe when its home was mounted.
+
+**Cause.** [A claim](a-watch-keeps-its-home-from-being-mounted.md) closed the server at once.
+
+**Fix.** A request holds the claim off, [as a guest does](a-mounts-claim-silenced-a-cache.md). Draining was not built: no new request would be answered until the slowest had ended.
+
+**Left.** A request that arrives in the instant of the move meets a closed connection, and so do those under way when the mount ends.
+
+**Test.** `a-mount-cuts-off-the-caches-requests`, which was seen to fail without the fix.
