@@ -18,8 +18,10 @@ A SIGKILL that also reaches the shell, as one for a whole control group does, ca
 
 Date: 2027-01-09. Status: fixed, but for a user who may not abort. We cannot run that case.
 
-Any command that waits for the host, the next mount too, now looks once a second whether that has been killed. It then aborts the connection through the host's own descriptor, in `/proc`.
-A connection's number in the home would not do: by then it could be another mount's. `killed-mount-hangs-without-its-watchdog` was seen to fail without this.
+Any command that waits for the host, the next mount too, now looks once a second whether that has been killed. It then aborts the connection that the home names.
+The inode number of its control file shows that this is no later mount's.
+The first attempt used the host's own descriptor, in `/proc`. It failed in 3 of 24 runs on one core: the last thread can hang as it closes its table, which is out of sight by then.
+`killed-mount-hangs-without-its-watchdog` was seen to fail without this.
 It does not help a command that cannot see the host's process, as from another container.
 
 Once a request has been read, its thread waits for the answer through SIGKILL, and all threads share the table that has `/dev/fuse`. These were weighed, and none was built:

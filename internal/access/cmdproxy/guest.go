@@ -40,7 +40,7 @@ func Ask(ctx context.Context, home string, r Request) *Visit {
 		return nil
 	}
 	defer context.AfterFunc(ctx, func() { c.Close() })()
-	freeIfKilled(c.(*net.UnixConn))
+	freeIfKilled(c, home)
 	l := newLink(&lender{c.(*net.UnixConn), r.port})
 	if l.send(r) == nil {
 		if m, err := l.receive(); err == nil && m.Kind == accepted {

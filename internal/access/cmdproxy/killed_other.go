@@ -4,4 +4,4 @@ package cmdproxy
 
 import "net"
 
-func freeIfKilled(*net.UnixConn) {}
+func freeIfKilled(net.Conn, string) {}

@@ -43,21 +43,22 @@ func init() {
 
 // AbortIfKilled has the connection aborted if this process dies before the kernel has let go. It must come
 // before this process uses its own mount. It does nothing on a machine that does not let this user abort.
-func (c *Conn) AbortIfKilled() {
+func (c *Conn) AbortIfKilled(home string) {
 	c.watchdog.Do(func() {
 		ready := make(chan struct{})
-		go c.runWatchdog(sync.OnceFunc(func() { close(ready) }))
+		go c.runWatchdog(home, sync.OnceFunc(func() { close(ready) }))
 		<-ready
 	})
 }
 
-func (c *Conn) runWatchdog(ready func()) {
+func (c *Conn) runWatchdog(home string, ready func()) {
 	defer ready()
 	abort, err := openAbort(c.device)
 	if err != nil {
 		return
 	}
 	defer abort.Close()
+	recordConnection(home, c.device, abort)
 	runtime.LockOSThread() // The signal is sent when the thread that has started the process ends.
 	defer runtime.UnlockOSThread()
 	watchdog := &exec.Cmd{
