@@ -17,7 +17,7 @@ Date: 2027-01-09. Status: fixed.
 
 ## The fifth cause
 
-The scenario still failed twice in about 50 runs, with "another machine has saved the file first". We blamed two changes that had just been made, and were wrong.
+The scenario still failed twice in about 50 runs, with "another machine has saved the file first". We blamed two changes that had just been made, and were wrong: 939509c has neither, and failed in one of ten runs.
 A build with random pauses and a trace gave a file a second node in most runs, and that `EIO` after 148 s:
 
 - The overlay learns a deferred creation's ID just before the nodes do. A lookup in between recorded that the file was *made* under the name to which it had since been renamed.

@@ -37,5 +37,24 @@ A process that has the lock's descriptor now counts as its holder (`daemons-appe
 Its append under a lost lock was saved after the next holder's, and every call succeeded. The attempt must decide whose draft outlasts a lost lock, and FUSE does not say. An `EIO` with a copy in `unsaved/` is the lesser harm.
 Even with it, two of the recorder's three last runs failed bystanders.
 
+**Why no mount can meet the recorder's rule.** Take two runs in which H holds a lock on one mount, and an unrelated process W writes `journal` there and closes it. Before the close, another machine takes the lock, finds no journal, and commits.
+
+1. W is a stranger. H lets go some time later.
+2. W works for H, which has asked it over a socket. The file is the undo journal of H's transaction. H lets go only once W has answered.
+
+Up to the close the mount gets the same requests, from the same processes, so it must do the same in both. It has three choices:
+
+| | in the first run | in the second |
+| --- | --- | --- |
+| save | right | The next holder rolls back a confirmed commit, and no call has failed. `TestAStrangerSavesNothingUntilALostLockIsReleased` forbids it. |
+| wait until H lets go | right | H and W wait for each other, and the mount saves nothing ever again. |
+| fail, at once or after a time | breaks the rule, if H takes longer than that | right |
+
+Returning before the save is no fourth choice: `close` would then confirm what is not saved. So the rule, fencing and progress cannot all hold.
+Where the kernel does not say what a program meant, the mount fails rather than guess and overwrite. A bounded wait can make failures rarer, but no bound ends them.
+
+The scenario asks for less: its W closes after H has let go. Saving such a draft if its file is unchanged would overwrite no byte, and pass it. That was not built. It would not help the recorder's calls that come before the release,
+and it is the second run again if H gives up first: half of a transaction appears after the next holder's work, while its other half was dropped.
+
 **Tests.** `lost-lock-fails-a-bystanders-close` is expected to fail. Another attempt must pass the scenarios above, `orphaned-jobs-append-under-a-lost-lock-is-saved`, `waiting-bystander-blocks-the-holder-and-loses-its-line`,
 `holders-fsync-succeeds-as-it-drops-its-workers-writes` and `TestAnUnrelatedWorkersWritesUnderALostLockAreNotSaved`.

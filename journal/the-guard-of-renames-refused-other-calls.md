@@ -16,4 +16,15 @@ A later test found that `link` did not count as a use of its file, and that the 
 
 **Left.** Where the mount may not trace the caller, the second of two such `mkdir`s still gets `ESTALE` once (`hidden-mkdir-of-a-renamed-directory-fails-with-estale` is expected to fail). So can a hidden thread's call with two paths that have both changed.
 
+Without a thread's number, two `mkdir`s send the same two lookups as a rename, and so do a `stat` of the old name and an `inotify` watch on the new. The second lookup has four answers:
+
+| answer | wrong for |
+| --- | --- |
+| the same node | the rename, which succeeds on two machines |
+| no such name | the watch, and `stat` |
+| a second node | the watch, or a cover, which silently lands on an inode that the directory's other users lack |
+| an error | the `mkdir`, which changes nothing and works when it is repeated |
+
+One narrower way is not tried: Linux 6.18 can be asked to forget an unused inode, and if it does, no rename holds it. That would not help a directory that is in use.
+
 **Tests.** `linked-file-gives-estale-below-a-moved-directory`, `mkdir-of-a-renamed-directory-fails-with-estale`, `hidden-program-gets-estale-after-two-renames`, `TestALookupThatDoesNotFollowThatOfTheOldNameIsNoRenames`.
