@@ -157,7 +157,7 @@ func (a *app) afterDeferred(do job) job {
 }
 
 func (a *app) relay(ctx context.Context, visit *cmdproxy.Visit) error {
-	streams := cmdproxy.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr}
+	streams := cmdproxy.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr, Luggage: a.move.luggage}
 	var output bytes.Buffer
 	if a.swapsNotes {
 		streams.Out = &output // Its host may be one that must wait for no reader.
@@ -217,6 +217,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 	o.KeysTimeout = a.timeout / 2
 	o.NeverShed = true
 	o.Home, o.Passphrase, o.Logger = a.home, a.passphrase, cmp.Or(o.Logger, slog.New(warnings{a}))
+	luggage := a.move.pack()
 	ask := func() *cmdproxy.Visit {
 		if a.mounts {
 			cmdproxy.Claim(ctx, a.home)
@@ -227,7 +228,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 		return cmdproxy.Ask(ctx, a.home, cmdproxy.Request{
 			Args: a.args, Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
 			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), Resumes: a.brief, SwapsNotes: a.swapsNotes,
-			Movable: a.move.isPossible, Moved: a.move.hasHappened, Bookmark: a.move.bookmark,
+			Movable: a.move.isPossible, Moved: a.move.hasHappened, Bookmark: a.move.bookmark, Luggage: luggage,
 		}.WithPort(a.move.port))
 	}
 	if visit := ask(); visit != nil { // first, as a guest needs no passphrase
@@ -321,12 +322,12 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		if r.Endless {
 			defer context.AfterFunc(residing, cancel)()
 		}
-		if r.Endless && !r.Movable && !r.Resumes {
+		if !r.Movable && !r.Resumes {
 			a.move.immovables.Add(1)
 			defer a.move.immovables.Add(-1)
 		}
 		run := &app{
-			move: move{bookmark: r.Bookmark, port: r.Port(), hasHappened: r.Moved, tellGuest: s.Mark, host: &a.move},
+			move: move{bookmark: r.Bookmark, port: r.Port(), hasHappened: r.Moved, guest: s, brought: r.Luggage, host: &a.move},
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
 			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID()},
 		}
