@@ -1,10 +1,10 @@
 package client_test
 
 import (
+	"strings"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestSavingAgainGivesARewriteItsName(t *testing.T) {
@@ -42,13 +42,41 @@ func TestSavingAgainPutsBackWhatMadeWayInVain(t *testing.T) {
 	})
 }
 
-// The copy of g takes the room that the removal of f has made.
 func TestSavingAgainLeavesNoNameEmptyUnderAFullQuota(t *testing.T) {
-	openbug.Expect(t)
-	th := cutOffCase{common: "write f old; write g old", daveCut: "rm f; write g dave; write f new", since: "write g alice"}.split(t)
-	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 2}, "/docs"))
-	th.dave.saveAgain()
-	if th.dave.texts("/docs")["/docs/f"] == "" {
-		openbug.Shown(t, "both histories had f, and now there is only %s", th.dave.contents("/docs"))
+	t.Parallel()
+	for name, test := range map[string]struct {
+		cutOffCase
+		quota client.Usage
+	}{
+		"a copy wants the room":      {cutOffCase{daveCut: "rm d/f; write g dave; write d/f new", since: "write g alice"}, client.Usage{Files: 3}},
+		"another file has grown":     {cutOffCase{daveCut: "rm d/f; rm g; write g large; write d/f new"}, client.Usage{Bytes: 6}},
+		"the file is moved aside":    {cutOffCase{daveCut: "mv d/f aside; write d/f new"}, client.Usage{Files: 3}},
+		"its directory is":           {cutOffCase{daveCut: "mv d aside; mkdir d; write d/f new"}, client.Usage{Files: 4}},
+		"its directory is removed":   {cutOffCase{daveCut: "rm d/f; rm d; write h 1; mkdir d; write d/f new"}, client.Usage{Files: 3}},
+		"the quota is passed anyway": {cutOffCase{daveCut: "rm d/f; write d/f new"}, client.Usage{Files: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.common = "mkdir d; write d/f old; write g old"
+			th := test.split(t)
+			saveUnder := func(quota client.Usage) string {
+				th.alice.ok(th.alice.SetQuotas(th.alice.ctx, quota, "/docs"))
+				th.dave.saveAgain()
+				return th.dave.texts("/docs")["/docs/d/f"]
+			}
+			if saveUnder(test.quota) == "" {
+				t.Fatalf("both histories had d/f, and now there is only %s", th.dave.contents("/docs"))
+			}
+			if saveUnder(client.Usage{Files: 100}); !strings.Contains(th.dave.contents("/docs"), "=new") {
+				t.Errorf("with room there is %s", th.dave.contents("/docs"))
+			}
+		})
+	}
+}
+
+func TestSavingAgainReplacesFilesUnderAFullQuota(t *testing.T) {
+	th := cutOffCase{common: "write f old; write g old", daveCut: "rm f; rm g; write f new; write g new"}.split(t)
+	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Bytes: 6, Files: 2}, "/docs"))
+	if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); left > 0 || got != "f=new g=new" {
+		t.Errorf("%d changes were left, and there is %s", left, got)
 	}
 }

@@ -1,6 +1,6 @@
 # `--save-again` left a name empty that both histories had filled
 
-Date: 2027-01-09. Status: open under a full quota.
+Date: 2027-01-09. Status: fixed.
 
 **Found by** the recorder's profile `recovery`, with quotas and directories that change places. An independent test of recovery met it too.
 
@@ -8,7 +8,10 @@ Date: 2027-01-09. Status: open under a full quota.
 
 **Fix.** When a change is left whose target the recovery has cleared, that gets a copy of what the chosen head had there. Undoing the first half would not do, since other changes may rest on it. The copy parts hard links.
 
-**Still open.** A quota that `.cut-off` copies have filled refuses that copy too: `TestSavingAgainLeavesNoNameEmptyUnderAFullQuota`, and seed 11501 of the recorder. The change is named and stays in the list, so a second run with more room ends it.
-Not tried yet: holding each step that clears a name back, and saving it in one update with the step that fills it.
+**Under a full quota** that copy was refused too, as with seed 11501 of the recorder. So from the step that clears a name to the one that fills it, the room for the copy is reserved, and a change that might use it is left.
+That costs a read for each change meanwhile. Under a tight quota it also leaves some sequences that would have fitted, such as two large directories that change places.
+The servers know nothing of the reserve, so a colleague who fills the quota in those moments can still take it. The change then stays in the list, and the old version in the history.
 
-**Test.** `TestSavingAgainPutsBackWhatMadeWayInVain`, `save-again-removes-a-file-whose-successor-a-quota-refuses`, and the recorder's rule `no-less`.
+We also weighed holding each removal back until the step that fills its name. A kill between that update and the note of it would let the next run remove the new version.
+
+**Test.** `TestSavingAgainLeavesNoNameEmptyUnderAFullQuota`, whose six cases all fail without the reserve, `TestSavingAgainPutsBackWhatMadeWayInVain`, `save-again-removes-a-file-whose-successor-a-quota-refuses`, and the recorder's rule `no-less`.

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// Putting something back takes room. So from the change that clears a name until the one
+// that fills it again, no change may use the part of a quota that this would need.
+
+var errReserved = because(ErrOverQuota, "a quota would have no room to put back what has made way for later changes")
+
+// A reserve is the room that cleared names would need.
+type reserve map[string]Usage
+
+// under adds up what a quota would count.
+func (r reserve) under(q *Quota) (sum Usage) {
+	inside := strings.TrimSuffix(q.Subject, "/") + "/"
+	for name, usage := range r {
+		if q.OfUser() || strings.HasPrefix(name, inside) {
+			sum.Bytes += usage.Bytes
+			sum.Files += usage.Files
+		}
+	}
+	return sum
+}
+
+// findReserves says for each change that is still to be made which of the names that it clears are filled later.
+func (r *resaver) findReserves(ctx context.Context, list []CutOff, earlier map[changeKey]step) error {
+	if len(list) == 0 {
+		return nil
+	}
+	if policy, err := r.freshPolicy(ctx); err != nil || !policy.HasQuotas() {
+		return fail("read", "quotas", err)
+	}
+	var filled pathSet
+	isMovedTo := map[string]bool{}
+	for i := range slices.Backward(list) {
+		x := &list[i]
+		if x.Op == "remove" || x.Op == "rename" && x.To != x.Path {
+			x.reserve = reserve{}
+			for _, name := range filled.within(x.Path) {
+				if earlier[x.key()].done && r.exists(ctx, name) { // it has been put back
+					continue
+				}
+				usage, err := r.usageOnChosen(ctx, name, x.Op == "rename" && isMovedTo[name])
+				if err != nil {
+					return fail(x.Op, x.Path, err)
+				}
+				x.reserve[name] = usage
+			}
+		}
+		if x.Op != "remove" && x.Op != "setattr" && !earlier[x.key()].done {
+			filled.add([]string{x.target()})
+			isMovedTo[x.target()] = x.Op == "rename"
+		}
+	}
+	return nil
+}
+
+func (r *resaver) exists(ctx context.Context, name string) bool {
+	_, err := r.Stat(ctx, name)
+	return err == nil
+}
+
+func (r *resaver) usageOnChosen(ctx context.Context, name string, withContents bool) (Usage, error) {
+	defer r.progress()
+	was, err := r.chosen.entry(ctx, name)
+	switch {
+	case was == nil:
+		return Usage{}, err
+	case !was.IsDir():
+		return Usage{Bytes: was.Size, Files: 1}, nil
+	case !withContents:
+		return Usage{Files: 1}, nil
+	}
+	inside, err := r.chosen.Usage(ctx, name)
+	if isNoLongerKept(err) { // so it cannot be put back
+		err = nil
+	}
+	return Usage{Bytes: inside.Bytes, Files: inside.Files + 1}, err
+}
+
+// checkReserve fails if the changes that repeat x might leave too little room. freed is what they are sure to give back.
+func (r *resaver) checkReserve(ctx context.Context, x *CutOff, freed Usage, changes []Change) error {
+	if len(r.reserve)+len(x.reserve) == 0 {
+		return nil
+	}
+	var growth Usage
+	for _, h := range changes {
+		if h.plain.Action.Creates() || h.plain.Action == format.HardLink {
+			growth.Bytes += h.content.Size()
+			growth.Files++
+		}
+	}
+	step := reserve{x.target(): {growth.Bytes - freed.Bytes, growth.Files - freed.Files}}
+	released := reserve{x.target(): r.reserve[x.target()]}
+	for _, dir := range slices.Compact([]string{path.Dir(x.Path), path.Dir(x.target())}) {
+		quotas, err := r.QuotasAt(ctx, dir)
+		lacksRoom := func(q Quota) bool {
+			used := cmp.Or(q.Used, new(Usage))
+			held, gone, added, grown := r.reserve.under(&q), released.under(&q), x.reserve.under(&q), step.under(&q)
+			return exceedsWithReserve(q.Limit.Bytes, used.Bytes, held.Bytes-gone.Bytes, added.Bytes, grown.Bytes) ||
+				exceedsWithReserve(q.Limit.Files, used.Files, held.Files-gone.Files, added.Files, grown.Files)
+		}
+		if err != nil || slices.ContainsFunc(quotas, lacksRoom) {
+			return cmp.Or(err, errReserved)
+		}
+	}
+	return nil
+}
+
+// exceedsWithReserve leaves it to the servers if nothing is reserved, and passes a step that needs no room.
+func exceedsWithReserve(limit, used, held, added, growth int64) bool {
+	return limit > 0 && held+added > 0 && max(added, growth) > 0 && used+growth+held+added > limit
+}
+
+// noteReserve takes in that x has been made again.
+func (r *resaver) noteReserve(x *CutOff) {
+	delete(r.reserve, x.target())
+	maps.Copy(r.reserve, x.reserve)
+}
+
+// frees returns what a quota is sure to get back if the occupant is replaced or removed.
+func (o *occupant) frees() Usage {
+	switch {
+	case o.rank == vacant:
+		return Usage{}
+	case o.info.IsDir() || o.info.IsLinked():
+		return Usage{Files: 1}
+	}
+	return Usage{Bytes: o.info.Size, Files: 1}
+}
