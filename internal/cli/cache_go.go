@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 )
 
 func newCacheGo(a *app) *cobra.Command {
-	var backend bool
+	var backend, confirm bool
 	cmd := &cobra.Command{
 		Use:     "go PATH",
 		Short:   "Be the go command's build cache",
@@ -31,6 +32,9 @@ func newCacheGo(a *app) *cobra.Command {
 			dir := remote(args[0])
 			if err := a.prepareCache(cmd, dir); err != nil {
 				return err
+			}
+			if confirm {
+				return a.confirmHome(cmd)
 			}
 			home, err := a.homeDir()
 			if err != nil {
@@ -46,21 +50,42 @@ func newCacheGo(a *app) *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&backend, "backend", false, "be the half that needs the home")
 	cmd.Flags().MarkHidden("backend")
+	cmd.Flags().BoolVar(&confirm, "confirm", false, "only wait until the home's results are confirmed")
+	cmd.Flags().MarkHidden("confirm")
 	return cmd
 }
 
 func (a *app) serveGo(ctx context.Context, disk gocache.Disk, isJob bool) error {
-	backend := &gocache.Backend{Patience: a.timeout, Warn: a.warnOfCache, IsJob: isJob}
-	backend.Run = func(in io.Reader, out io.Writer) error { return a.runGoBackend(ctx, in, out) }
+	backend := &gocache.Backend{Patience: a.timeout, Warn: a.warnOfCache}
+	backend.Run = func(in io.Reader, out io.Writer) error { return a.runGoPart(ctx, "--backend=true", in, out) }
+	if isJob {
+		backend.Confirm = func() error {
+			err := a.runGoPart(ctx, "--confirm=true", strings.NewReader(""), io.Discard)
+			if err == client.ErrNoAnswer {
+				return errCacheUnconfirmed
+			}
+			return err
+		}
+	}
 	err := gocache.Serve(a.stdin, a.stdout, disk, backend)
 	if a.stdout == os.Stdout {
 		os.Stdout.Close() // the go command waits for that
 	}
 	backend.Wait()
-	if errors.Is(err, gocache.ErrUnconfirmed) {
+	if errors.Is(err, errCacheUnconfirmed) {
 		return exitCode(exitNoAnswer)
 	}
 	return err
+}
+
+var errCacheUnconfirmed = errors.New("the history that this job's build cache comes from is not confirmed: see above")
+
+// confirmHome ends soon whatever the servers do, as "note" does. So even a "put" takes it as a guest.
+func (a *app) confirmHome(cmd *cobra.Command) error {
+	a.swapsNotes, a.offline = true, true
+	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		return a.awaitConfirmation(context.WithoutCancel(ctx), c.ConfirmHome)
+	})
 }
 
 // A reportedError stands for one that has been explained on standard error.
@@ -72,9 +97,9 @@ type reportedError struct {
 func (e reportedError) Error() string { return e.text }
 func (e reportedError) Unwrap() error { return e.code }
 
-// runGoBackend runs this command again with --backend, here or in the home's host.
-func (a *app) runGoBackend(ctx context.Context, in io.Reader, out io.Writer) error {
-	back := &app{args: append([]string{"--backend=true"}, a.args...), dir: a.dir, umask: a.umask, stdin: in, stdout: out, stderr: a.stderr}
+// runGoPart runs this command again with one more flag, here or in the home's host.
+func (a *app) runGoPart(ctx context.Context, flag string, in io.Reader, out io.Writer) error {
+	back := &app{args: append([]string{flag}, a.args...), dir: a.dir, umask: a.umask, stdin: in, stdout: out, stderr: a.stderr}
 	switch code := exitCode(back.run(ctx)); {
 	case code == exitTampering:
 		return reportedError{"the build cache's servers were caught tampering: see above", code}
@@ -94,18 +119,12 @@ func (a *app) serveGoBackend(cmd *cobra.Command, dir string, disk gocache.Disk) 
 	a.giveWay = giveWay
 	// The local folder keeps an entry for days after it has been replaced, so a fresher lookup would gain nothing.
 	serve := func(holding context.Context, c *client.Client) error {
-		return a.withCache(dir, buildcache.MaxStale, nil, func(_ context.Context, store *buildcache.Store) (unconfirmed error) {
+		return a.withCache(dir, buildcache.MaxStale, nil, func(_ context.Context, store *buildcache.Store) error {
 			var checking sync.WaitGroup
 			checking.Go(func() { store.Writable(ctx) }) // which warns if PATH is no cache
-			gocache.ServeBackend(ctx, a.stdin, a.stdout, disk, store, func() bool {
-				err := a.awaitConfirmation(ctx, c.ConfirmHome)
-				if ctx.Err() == nil {
-					unconfirmed = err
-				}
-				return err == nil
-			})
+			gocache.ServeBackend(ctx, a.stdin, a.stdout, disk, store)
 			checking.Wait()
-			return unconfirmed
+			return nil
 		})(holding, c)
 	}
 	err := a.stayWithClient(cmd, serve)

@@ -332,13 +332,14 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID()},
 		}
 		run.mounted.Store(a.mounted.Load())
+		outlivesHost := func() bool { return run.stays && (holding.Err() != nil || residing.Err() != nil) }
+		run.move.isSentOn = func() bool { return outlivesHost() && r.Movable && (r.Moved || a.move.isClaimed.Load()) }
 		code := run.run(ctx)
-		outlivesHost := run.stays && (holding.Err() != nil || residing.Err() != nil)
-		if code == 0 && outlivesHost && r.Movable && (r.Moved || a.move.isClaimed.Load()) {
+		if code == 0 && run.move.isSentOn() {
 			s.MoveOn()
 			return 0
 		}
-		if code == 0 && outlivesHost && !run.brief {
+		if code == 0 && outlivesHost() && !run.brief {
 			run.say("forkguard: the process that held this home has stopped, and this command with it: start it again")
 			return exitFailed
 		}

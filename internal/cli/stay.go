@@ -31,15 +31,19 @@ type move struct {
 	luggage     luggage  // or nil
 
 	// These are set where a host runs the command.
-	guest   cmdproxy.Streams
-	brought []byte // the guest's luggage
-	host    *move
+	guest    cmdproxy.Streams
+	brought  []byte // the guest's luggage
+	host     *move
+	isSentOn func() bool // whether it is to go on elsewhere if it ends now
 
 	// These are a host's.
 	notesPort  atomic.Int32 // on which it swaps notes, or 0
 	isClaimed  atomic.Bool  // it is leaving the home to a mount
 	immovables atomic.Int32 // its guests and requests that would end if it did, or keep it waiting
 }
+
+// isUnderWay reports whether the command has stopped only to go on in another process.
+func (m *move) isUnderWay() bool { return m.isClaimed.Load() || m.host != nil && m.isSentOn() }
 
 // luggage is what a command's own process remembers for it, wherever it runs.
 type luggage interface {
@@ -116,6 +120,9 @@ func (a *app) stayAndMove(cmd *cobra.Command, do job) error {
 		a.move.hasHappened = true
 		select {
 		case <-cmd.Context().Done():
+			if client.IsJob(a.home) { // whose results are not confirmed yet
+				return cmd.Context().Err()
+			}
 			return nil
 		case <-time.After(4 * askEvery): // for the mount to take the home
 		}

@@ -41,10 +41,14 @@ func (a *app) homeUnderToken(usual string) (_ string, err error) {
 // confirming keeps a command under a token from succeeding too soon, even if it is a guest, or has ended on a signal.
 func (a *app) confirming(do job) job {
 	return func(ctx context.Context, c *client.Client) error {
-		if err := do(ctx, c); err != nil {
+		if err := do(ctx, c); err != nil || a.move.isUnderWay() {
 			return err
 		}
-		return a.awaitConfirmation(context.WithoutCancel(ctx), c.Confirm)
+		confirm := c.Confirm
+		if a.move.hasHappened { // it has given out results in other processes too
+			confirm = c.ConfirmHome
+		}
+		return a.awaitConfirmation(context.WithoutCancel(ctx), confirm)
 	}
 }
 

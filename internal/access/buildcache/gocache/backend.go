@@ -16,7 +16,6 @@ const (
 	fetchMethod   = "Copier.Fetch"
 	publishMethod = "Copier.Publish"
 	ensureMethod  = "Copier.Ensure"
-	confirmMethod = "Copier.Confirm"
 	pingMethod    = "Copier.Ping"
 )
 
@@ -29,10 +28,9 @@ type Store interface {
 }
 
 // ServeBackend copies the entries that a front asks for, until its input or ctx ends.
-// confirm waits until all results of the home are confirmed, and reports whether they are.
-func ServeBackend(ctx context.Context, in io.Reader, out io.Writer, disk Disk, store Store, confirm func() bool) {
+func ServeBackend(ctx context.Context, in io.Reader, out io.Writer, disk Disk, store Store) {
 	server := rpc.NewServer()
-	server.Register(&Copier{ctx: ctx, disk: disk, store: store, confirm: confirm})
+	server.Register(&Copier{ctx: ctx, disk: disk, store: store})
 	// A read of in cannot be interrupted, but one of a pipe can.
 	calls, relayed := io.Pipe()
 	defer calls.Close()
@@ -53,10 +51,9 @@ type duplex struct {
 // A Copier is the RPC service of the back. The store warns of its own trouble, so
 // a call fails only if the back is ending, and then it should be made again.
 type Copier struct {
-	ctx     context.Context
-	disk    Disk
-	store   Store
-	confirm func() bool
+	ctx   context.Context
+	disk  Disk
+	store Store
 	// tampered ends all fetching, since each false block takes a second or more to give up on.
 	tampered atomic.Bool
 }
@@ -96,12 +93,6 @@ func (c *Copier) Ensure(action ID, reply *bool) error {
 	if c.store.Wants(c.ctx, keyOf(action)) {
 		return c.Publish(action, reply)
 	}
-	return c.ctx.Err()
-}
-
-// Confirm says whether a job may report success.
-func (c *Copier) Confirm(_ ID, confirmed *bool) error {
-	*confirmed = c.confirm()
 	return c.ctx.Err()
 }
 

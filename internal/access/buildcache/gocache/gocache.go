@@ -9,13 +9,12 @@
 // These stay true:
 //
 //   - An output leaves the local folder, for the go command or the shared cache, only if it has the hash that names it.
-//   - A job's go command succeeds only once a back has said that all results of its home are confirmed, for the
+//   - A job's go command succeeds only once all results of its home are confirmed, for the
 //     folder may hold entries that an earlier or a concurrent command has fetched.
 package gocache
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -72,11 +71,10 @@ func Serve(in io.Reader, out io.Writer, disk Disk, backend *Backend) error {
 	last, err := s.serveUntilClose()
 	s.working.Wait()
 	disk.Trim(keepUnused)
-	var unconfirmed error
-	if s.isUsed {
-		unconfirmed = backend.confirm()
+	closeErr := backend.Close()
+	if closeErr == nil && s.isUsed && backend.Confirm != nil {
+		closeErr = backend.Confirm()
 	}
-	closeErr := cmp.Or(backend.Close(), unconfirmed)
 	if last.Command == "close" {
 		s.send(response{ID: last.ID, Err: textOf(closeErr)})
 	}

@@ -17,9 +17,6 @@ const idleAfter = 2 * time.Second
 
 var errStuck = errors.New("another process holds this device's home and does not answer")
 
-// ErrUnconfirmed fails the go command of a job.
-var ErrUnconfirmed = errors.New("the history that this job's build cache comes from is not confirmed: see above")
-
 // A Backend is the front's way to the back. It starts one when it is needed.
 type Backend struct {
 	// Run has [ServeBackend] serve the streams, here or in another process. If that
@@ -29,8 +26,8 @@ type Backend struct {
 	Patience time.Duration
 	// Warn is told when they stop waiting.
 	Warn func(error)
-	// IsJob says that the home works under a token.
-	IsJob bool
+	// Confirm returns nil once all results of the home are confirmed. It is nil unless that is a job's.
+	Confirm func() error
 
 	running  sync.WaitGroup
 	warning  sync.Once
@@ -70,22 +67,6 @@ func (b *Backend) call(method string, action ID) (reply bool) {
 		<-l.ended
 	}
 	return false
-}
-
-// confirm returns nil if the go command may succeed.
-func (b *Backend) confirm() error {
-	if !b.IsJob {
-		return nil
-	}
-	b.mu.Lock()
-	if errors.Is(b.failure, client.ErrNoAnswer) { // the servers may be back
-		b.failure = nil
-	}
-	b.mu.Unlock()
-	if !b.call(confirmMethod, ID{}) {
-		return ErrUnconfirmed
-	}
-	return nil
 }
 
 func (b *Backend) countCalls(n int) {
