@@ -1,6 +1,6 @@
 # Lost cold history spoils earlier states
 
-Date: 2027-01-09. Status: fixed for `purge` and for new snapshots of warm states, else open.
+Date: 2027-01-09. Status: fixed for `purge` and for snapshots, else open.
 
 **Found by** the review of [cold history](history-in-three-copies.md).
 
@@ -23,8 +23,12 @@ None of this was timed. The chain still keeps its tables for snapshots too.
 
 **Tried and undone: making missing copies.** A new or upgraded node has no copy, and nor has any node if the state was cold before it became a snapshot. Each node made one in the background, with the code that fetches a state for a new ledger.
 That passed its tests. But an independent test interrupted it, and the node lost directories of the **present** tree, and then swept a present file's blocks. A failed fetch deletes every layer of its size. That size had once been a checkpoint, and later ones still rested on its layers.
-Detaching those directories first should remove that cause, and was not tried. All nodes do this work at once, on the layers that sweeps trust without a hash, so another slip would cost more than the bug. A next attempt should keep copies under keys of their own.
-`TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks` is expected to fail.
+Detaching those directories first should remove that cause, and was not tried. All nodes do this work at once, on the layers that sweeps trust without a hash, so another slip would cost more than the bug.
+`Backfill` uses that code too, but only at sizes inside a span that it has leapt over, which never were checkpoints of that ledger.
+
+**Fix: the other snapshots** (`ledger/spareblocks.go`). For a snapshot with no copy, each pruning ends by storing in the ledger the very blocks that it rests on, and deleting those that none needs. They are checked against their names, and touch no layer.
+So every node then holds the chain's `Net` tables since that snapshot, which have one record for each changed entry in each link, and fetches each new one. That was not measured. A block is at risk as before until the next pruning, and on a disk that is nearly full.
+`TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks` and `TestSnapshotsOfColdStatesOutlastAllOfColdHistory` fail without the spares.
 
 **Fix: `purge`.** Its search goes on past lost history. It cannot then know that no other file had a version first, so it erases only with `--erase-shared`. It cannot know that it found all, so it exits with 1.
 

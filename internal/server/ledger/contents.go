@@ -70,7 +70,7 @@ func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFu
 	}
 	kept, err := l.keptRanges(sortedTogether(copies, limits.basesBefore(limits.servedWarmFrom(), policy)))
 	if err == nil {
-		err = l.coldContents(&limits, policy, copies, l.options.Blocks, scratchFrom, pace, visit)
+		err = l.coldContents(&limits, policy, copies, l.blocks(), scratchFrom, pace, visit)
 	}
 	if err != nil {
 		return err
@@ -111,7 +111,7 @@ func (l *Ledger) checkNamesAllFiles() error {
 // run beside Prune. If a part of that history is wanted, it visits the rest, and then fails with ErrWanted.
 // Scratch files count only from the last checkpoint on.
 func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
-	return l.ServedContentsThrough(l.options.Blocks, pace, visit)
+	return l.ServedContentsThrough(l.blocks(), pace, visit)
 }
 
 // ServedContentsThrough is ServedContents for a caller that has its own way to read blocks.

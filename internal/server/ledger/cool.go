@@ -246,6 +246,6 @@ func (l *Ledger) storeUndo(d *runDraft, link *cold.Link, out cold.Sink) error {
 func (l *Ledger) MakeMerged(row cold.Chain, out cold.Sink) (*Cooling, error) {
 	tip := l.Tip()
 	limits := l.Limits()
-	link, err := unpacking(l.options.Blocks).Merge(row, limits.retained(l.Tip().State.Policy), out)
+	link, err := unpacking(l.blocks()).Merge(row, limits.retained(l.Tip().State.Policy), out)
 	return &Cooling{tip.Size(), link}, err
 }

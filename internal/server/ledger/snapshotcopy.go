@@ -10,7 +10,7 @@ import (
 // A cold state rests on all of the undo log after it, and for a snapshot that grows without end. So each ledger also
 // keeps a copy of each snapshot that it had while that was warm: a checkpoint, and the epochs from there.
 //
-//   - Prune spares every copy that is whole. None is made afterwards: see journal/lost-cold-history-spoils-earlier-states.md.
+//   - Prune spares every copy that is whole. None is made afterwards: spareblocks.go sees to the other snapshots.
 //   - A missing copy is not wanted, since the chain has the snapshot too. Nothing waits for it.
 
 // coldSnapshots returns, in order, the sizes of those that the chain holds.

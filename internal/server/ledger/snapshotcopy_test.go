@@ -35,6 +35,36 @@ func TestSnapshotsAndSweepsOutlastAllOfColdHistory(t *testing.T) {
 	})
 }
 
+func TestSnapshotsOfColdStatesOutlastAllOfColdHistory(t *testing.T) {
+	seeds(t, 8, func(w *wanderer) {
+		w.Options.HasRoomForSpares = func() bool { return true }
+		c := newCooler(w)
+		for range 12 {
+			c.work(false)
+			c.coolAll()
+			c.snapshot(c.rand.Uint32N(uint32(min(len(c.Tip().State.Policy.Snapshots), 5))+1), 1+c.rand.Uint64N(c.Size()))
+		}
+		c.work(false)
+		c.limit(ledger.Limits{Horizon: c.Size()})
+		c.sweep()
+		c.checkAnswers()
+
+		twin := c.Fork(c.Size())
+		defer twin.Close()
+		clear(c.blockStore.blocks)
+		c.Restart()
+		c.checkSnapshots(twin)
+
+		for id := range c.Tip().State.Policy.Snapshots {
+			c.snapshot(uint32(id), 0)
+		}
+		c.work(false)
+		if c.prune(); c.Spares() > 0 {
+			c.t.Errorf("%d spares outlast their snapshots", c.Spares())
+		}
+	})
+}
+
 func (c *cooler) checkSnapshots(twin *fx.Server) {
 	c.prune()
 	live := c.live()

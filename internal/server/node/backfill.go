@@ -57,6 +57,12 @@ func (r *replica) backfillOnce(ctx context.Context, l *ledger.Ledger) {
 	}
 }
 
+// hasRoomForSpares leaves more room than uploads do, so that spares alone stop no save.
+func (n *Node) hasRoomForSpares() bool {
+	total, free := n.disk()
+	return free >= min(total/5, maxBackfillReserve)
+}
+
 // retireDamaged deletes each of the node's damaged ledgers once l has all that it could give. One that
 // l does not go on from is kept, but the node will no longer go on from it.
 func (r *replica) retireDamaged(l *ledger.Ledger) {

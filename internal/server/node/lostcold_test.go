@@ -9,7 +9,6 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestAPurgeErasesWhatItFindsBesideLostHistory(t *testing.T) {
@@ -65,7 +64,6 @@ func TestALostBlockOfColdHistoryLeavesSnapshotsReadable(t *testing.T) {
 }
 
 func TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks(t *testing.T) {
-	openbug.Expect(t)
 	t.Parallel()
 	c := startCold(t, 1, nil)
 	alice := c.Client("alice")
@@ -75,9 +73,7 @@ func TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks(t *testing.T) 
 	c.Stop(0)
 	fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks")))
 	c.Restart(0)
-	if _, err := snapshot.Stat(c.ctx, "/plan"); errors.Is(err, client.ErrLostHistory) {
-		openbug.Shown(t, "the snapshot gives: %v", err)
-	} else if err != nil {
-		t.Fatal(err)
+	if _, err := snapshot.Stat(c.ctx, "/plan"); err != nil {
+		t.Errorf("the snapshot gives: %v", err)
 	}
 }

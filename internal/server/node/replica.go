@@ -115,6 +115,7 @@ func (r *replica) openLedger() error {
 	open := func() (*ledger.Ledger, error) {
 		o := ledger.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true, Blocks: r.coldBlock}
 		o.TreeMemory = n.config.TreeCache
+		o.HasRoomForSpares = n.hasRoomForSpares
 		o.OnDiskFull = r.noteDiskFull
 		o.MayWaitToOpen = n.mayWaitToStart
 		return ledger.Open(o, &n.genesis)
