@@ -186,19 +186,26 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		r := rangeOf(&in.Lk)
 		f.mu.Lock()
-		found, blocked := f.conflict(n, keyFor(n, in), r)
+		key := keyFor(n, in)
+		found, blocked := f.conflict(n, key, r)
 		hasEntry := !n.gone && n.info.ID != 0
 		f.mu.Unlock()
 		out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
 		if blocked {
 			out.Lk = found
-		}
-		if blocked || !hasEntry {
 			return nil
 		}
-		l := f.useLock(n, in)
-		defer f.doneWith(l)
-		holder, err := l.shared.Test(ctx, r)
+		var shared *client.Lock
+		if hasEntry {
+			l := f.useLock(n, in)
+			defer f.doneWith(l)
+			shared = l.shared
+		} else if rival, err := f.findRival(ctx, n); rival != nil { // A lock would be on that.
+			shared = f.client.NewLock(f.pathOf(n), rival.ID, key.kind)
+		} else {
+			return err
+		}
+		holder, err := shared.Test(ctx, r)
 		if holder != nil {
 			out.Lk = describeLock(holder.Range, 0) // Its process is on another machine.
 		}
