@@ -1,6 +1,7 @@
 package cmdproxy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -39,6 +40,7 @@ func Ask(ctx context.Context, home string, r Request) *Visit {
 		return nil
 	}
 	defer context.AfterFunc(ctx, func() { c.Close() })()
+	freeIfKilled(c, home)
 	l := newLink(&lender{c.(*net.UnixConn), r.port})
 	if l.send(r) == nil {
 		if m, err := l.receive(); err == nil && m.Kind == accepted {
@@ -72,13 +74,28 @@ func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
 		case wantInput:
 			wanted <- struct{}{}
 		case bookmark:
-			v.bookmark = string(m.Data)
+			v.bookmark = m.Bookmark
+			if err := WriteLines(s.Out, m.Data); err != nil {
+				return 0, err
+			}
+		case luggage:
+			s.Luggage.Write(m.Data)
 		case movesOn:
 			v.movesOn = true
 		case exited:
 			return m.Code, nil
 		}
 	}
+}
+
+// WriteLines writes each line by itself, so that no other writer to a pipe comes inside one.
+func WriteLines(out io.Writer, lines []byte) error {
+	for line := range bytes.Lines(lines) {
+		if _, err := out.Write(line); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (v *Visit) feed(in io.Reader, wanted <-chan struct{}) {
