@@ -19,4 +19,6 @@ The first can be patched, but a holder's unrelated worker cannot be told from a 
 
 Taking a shell's text for a rewrite, though its truncation is saved, was undone too. A log's first record looks the same, and replaced what another machine had synced (`rwf-append-to-an-emptied-log-replaces-anothers-record`).
 
+[No fix can keep the other promises](patience-contradicts-the-promise-on-rewrites.md).
+
 **Tests.** `edit-fails-for-a-strangers-unlock` and `daemons-save-under-its-lock-is-replaced`. `rewrite-fails-for-a-strangers-lock` and `TestOfTwoShellsThatRewriteAFileTheLastToCloseWins` are expected to fail.
