@@ -25,7 +25,7 @@ func main() {
 	disk := gocache.Disk(os.Args[2])
 	backend := &gocache.Backend{Patience: time.Minute, Warn: func(err error) { log.Print(err) }}
 	backend.Run = func(in io.Reader, out io.Writer) error {
-		gocache.ServeBackend(context.Background(), in, out, disk, store, func() bool { return true })
+		gocache.ServeBackend(context.Background(), in, out, disk, store)
 		return nil
 	}
 	if err := gocache.Serve(os.Stdin, os.Stdout, disk, backend); err != nil {
