@@ -124,11 +124,7 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 		}
 	}
 	edits := d.edits()
-	if d.Administers(me) && !d.interim && d.Charter != nil {
-		d.withholdOffers(edits)
-	}
-	paysDebt := len(p.Awaiting) > 0
-	if !d.evenIfSame && !paysDebt && bytes.Equal(codec.Encode(edits), codec.Encode(new(format.Edits))) {
+	if !d.evenIfSame && bytes.Equal(codec.Encode(edits), codec.Encode(new(format.Edits))) {
 		return device.Draft{}, nil, errNoChange
 	}
 	rules := uint32(format.ApplyVersion)
@@ -178,9 +174,6 @@ var errNotAdministrator = because(ErrPermission, "only an administrator can do t
 // amend is editAsAdmin for any device. One that is no administrator's must bear a charter.
 func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft) error) error {
 	err := c.amendPastRivals(ctx, op, subject, edit)
-	if err == nil && len(c.device.KnownPolicy().Awaiting) > 0 {
-		err = c.amendPastRivals(ctx, op, subject, func(*draft) error { return nil })
-	}
 	if errors.Is(err, ErrNoAnswer) { // FinishKeyChange learns the outcome later
 		return err
 	}
@@ -275,23 +268,4 @@ func takesAccess(e *format.Edits, p *state.Policy) bool {
 	return slices.ContainsFunc(e.Devices, func(d format.Device) bool { return d.Revoked }) ||
 		slices.ContainsFunc(e.Keys, func(k format.ZoneKey) bool { return int(k.Zone) < len(p.Rules) }) ||
 		slices.ContainsFunc(e.Rules, isNewlyPrivate)
-}
-
-// withholdOffers leaves the grants for new readers to the next amendment, whoever makes that.
-func (d *draft) withholdOffers(e *format.Edits) {
-	d.grants = slices.DeleteFunc(d.grants, func(g format.Grant) bool {
-		zone := d.Keys[g.Key].Zone
-		isOffer := int(zone) < len(d.before.Rules) && !isReader(d.before, zone, g.Device)
-		if isOffer {
-			e.Awaiting = append(e.Awaiting, g.Device)
-		}
-		return isOffer
-	})
-	slices.Sort(e.Awaiting)
-	e.Awaiting = slices.Compact(e.Awaiting)
-}
-
-func awaitsKeys(p *state.Policy, id format.DeviceID) bool {
-	_, found := slices.BinarySearch(p.Awaiting, id)
-	return found
 }

@@ -128,8 +128,6 @@ func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.ZoneKey
 		return keys, nil
 	case broken != nil:
 		return nil, broken
-	case awaitsKeys(now, me):
-		return nil, errNotReader
 	case now.Rules[key.Zone].Removed && !now.Administers(me) && !isReader(p, key.Zone, me):
 		return nil, errNotReader // only administrators are still granted its keys
 	}

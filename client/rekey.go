@@ -53,7 +53,7 @@ func (d *draft) readersOf(zone *format.Rule) (readers, gained []*format.Device, 
 		if is {
 			readers = append(readers, device)
 		}
-		if is && (!was || awaitsKeys(d.before, device.ID)) {
+		if is && !was {
 			gained = append(gained, device)
 		}
 		lost = lost || was && !is

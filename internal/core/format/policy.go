@@ -311,8 +311,6 @@ type Edits struct {
 	Purged []Hash
 	// Barred are root blocks that no save may name until the next amendment, which can then purge them.
 	Barred []Hash
-	// Awaiting are new readers, whose keys come with the next amendment.
-	Awaiting []DeviceID
 }
 
 // IsOnlyAboutPeople reports whether the edits change nothing but users and devices.
@@ -333,13 +331,7 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 	hasListeners := e.Listeners != nil
 	hasSpace := len(e.Quotas) > 0 || len(e.Purged) > 0
 	hasBars := len(e.Barred) > 0
-	hasAwaiting := len(e.Awaiting) > 0
-	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners, &hasSpace, &hasBars, &hasAwaiting)
-	if hasAwaiting {
-		if codec.Each(c, &e.Awaiting, MaxDevices, codec.Uint[DeviceID]); len(e.Awaiting) == 0 {
-			c.Fail("an empty part of an amendment")
-		}
-	}
+	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners, &hasSpace, &hasBars)
 	if hasSettings {
 		if c.Reading() {
 			e.Settings = new(Settings)

@@ -151,7 +151,6 @@ func (p *Policy) edit(e *format.Edits) error {
 	outdates := func(r format.Rule) bool {
 		return r.Removed && r.Readers != nil || r.Chain > 0 && int(r.ID) >= len(p.Rules) || p.mayEndScratch(&r)
 	}
-	p.Awaiting = e.Awaiting
 	if len(e.Keys) > 0 || len(e.Barred) > 0 || slices.ContainsFunc(e.Rules, outdates) {
 		p.KeyVersion++
 	}

@@ -31,9 +31,8 @@ type Policy struct {
 	Snapshots []format.Snapshot
 	Listeners format.Listeners // in no order; none is revoked
 	Quotas    []format.Quota
-	Purged    []format.Hash     // sorted
-	Barred    []format.Hash     // sorted; those of the last amendment
-	Awaiting  []format.DeviceID // likewise
+	Purged    []format.Hash // sorted
+	Barred    []format.Hash // sorted; those of the last amendment
 
 	Charter *format.Charter // nil before version 4 of apply
 
@@ -82,7 +81,6 @@ func (p *Policy) Code(c *codec.Coder) {
 	}
 	if p.Settings.Apply >= format.ApplyBars {
 		codec.List(c, &p.Barred, format.MaxPurged)
-		codec.Each(c, &p.Awaiting, format.MaxDevices, codec.Uint[format.DeviceID])
 	}
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")

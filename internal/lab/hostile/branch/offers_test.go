@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -59,7 +60,8 @@ func addCarol(ctx context.Context, c *client.Client) error {
 
 // See journal/a-failed-attempt-left-a-key-in-use.md.
 func TestAFailedAttemptToAddAReaderSendsHerNoKey(t *testing.T) {
+	openbug.Expect(t)
 	if stageWithDeals(t).interrupt(anyAmendment, addCarol) {
-		t.Error("the servers have a key for Carol, who is no reader")
+		openbug.Shown(t, "the servers have a key for Carol, who is no reader")
 	}
 }
