@@ -65,3 +65,30 @@ func TestAFailedAttemptToAddAReaderSendsHerNoKey(t *testing.T) {
 		openbug.Shown(t, "the servers have a key for Carol, who is no reader")
 	}
 }
+
+// The founder's device is lost just after its first amendment has applied.
+func TestANewReaderNeedsNoAdministratorToComeBack(t *testing.T) {
+	s := stageWithDeals(t)
+	ctx, lose := context.WithCancel(s.ctx)
+	defer lose()
+	var first atomic.Uint64
+	s.swallows.Store(new(func(r *wire.Request) bool {
+		if r.Structure.Op != format.OpAmend {
+			return false
+		}
+		first.CompareAndSwap(0, r.Structure.Amendment.Number)
+		isLater := r.Structure.Amendment.Number > first.Load()
+		if isLater {
+			lose()
+		}
+		return isLater
+	}))
+	founder := fx.Must(client.Open(s.ctx, client.Options{Home: s.home("founder"), RootKeys: s.rootKeys()}))
+	t.Log("the founder is told:", addCarol(ctx, founder))
+	founder.Close(ctx)
+	s.as("carol", func(c *client.Client) {
+		if got, _, err := c.ReadFile(s.ctx, "/deals/old"); string(got) != "secret" {
+			t.Errorf("Carol reads %q: %v", got, err)
+		}
+	})
+}
