@@ -49,6 +49,9 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 	}
 }
 
+// longestCollection bounds an unlock's wait for strangers' pages, one of which a read may hold while its block is out of reach.
+const longestCollection = 10 * time.Second
+
 // collectLatePages puts what was changed through mappings into drafts. A page has no author and no time, so
 // later it could pass for the work of a present holder. The caller holds mu, which is let go of meanwhile.
 func (f *fileSystem) collectLatePages() {
@@ -58,12 +61,35 @@ func (f *fileSystem) collectLatePages() {
 			nodes[n] = true
 		}
 	}
+	ctx, cancel := context.WithTimeout(f.life, longestCollection)
+	defer cancel()
 	for n := range nodes {
 		n.pages.collectors++
 		n.markPagesStale()
-		f.awaitFreshPages(n)
+		f.mu.Unlock()
+		err := f.freshPages(ctx, n)
+		f.mu.Lock()
 		n.pages.collectors--
+		if err != nil {
+			n.lateness = late // Its pages may yet come.
+		}
 	}
+}
+
+// maxLateExtents bounds the work that an unlock waits for. Each run of changed bytes costs as much as a page.
+const maxLateExtents = 1024
+
+// writeLatePages writes only the changed bytes while those are few, so that the next holder's other edits of a page fail nothing.
+func (d *draft) writeLatePages(ctx context.Context, pages []byte, offset int64) error {
+	for len(d.written) < maxLateExtents && offset < d.kept {
+		size := min(pageSize, int64(len(pages)))
+		if err := d.writeDifferences(ctx, pages[:size], offset, nil); err != nil || size == int64(len(pages)) {
+			return err
+		}
+		pages = pages[size:]
+		offset += size
+	}
+	return d.write(pages, offset)
 }
 
 // hasLateEdit reports whether n's draft is such an edit. A mapping's pages may be as old as their handle, unless a holder has written them.
