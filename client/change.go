@@ -94,6 +94,22 @@ func (h Change) with(attr Attr, mode uint16) Change {
 	return h
 }
 
+// Rewriting says which file a write replaces the bytes of. If the write has to make
+// a new entry, as [Client.SaveAgain] may, that starts with this file's mode and owners.
+func (h Change) Rewriting(file Info) Change {
+	fields, to := h.plain.Fields, &h.plain.Attr
+	if fields&format.FieldMode == 0 {
+		to.Mode = posixMode(file.Mode)
+	}
+	if fields&format.FieldUID == 0 {
+		to.UID = file.UID
+	}
+	if fields&format.FieldGID == 0 {
+		to.GID = file.GID
+	}
+	return h
+}
+
 // At says when a change was made, if not when it is sent. The directories in which it adds or removes a name get that time.
 func (h Change) At(t time.Time) Change {
 	h.plain.At = nanoseconds(t)
@@ -114,9 +130,11 @@ func nanoseconds(t time.Time) int64 {
 	return t.UnixNano()
 }
 
+const defaultFileMode = 0o644
+
 // Write creates a file, or replaces the bytes of one. A nil content is empty.
 func Write(path string, content *Content, attr Attr) Change {
-	h := newChange("write", format.WriteFile, path).with(attr, 0o644)
+	h := newChange("write", format.WriteFile, path).with(attr, defaultFileMode)
 	if content != nil {
 		h.content = *content
 	}

@@ -80,3 +80,11 @@ func TestSavingAgainReplacesFilesUnderAFullQuota(t *testing.T) {
 		t.Errorf("%d changes were left, and there is %s", left, got)
 	}
 }
+
+func TestSavingAgainKeepsTheModeOfARewrittenFile(t *testing.T) {
+	th := cutOffCase{common: "write f old; chmod f", daveCut: "write f one; write f two", since: "write f alice"}.split(t)
+	th.dave.saveAgain()
+	if info, err := th.dave.Stat(th.dave.ctx, "/docs/f.cut-off"); err != nil || info.Mode != 0o700 {
+		t.Errorf("the copy has mode %v: %v", info.Mode, err)
+	}
+}

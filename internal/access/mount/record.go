@@ -51,6 +51,10 @@ type entry struct {
 	Xattrs                      map[string][]byte
 }
 
+func (e *entry) write(at string, content *client.Content, attr client.Attr) client.Change {
+	return writeOf(at, content, attr, client.Info{Mode: e.Mode, UID: e.UID, GID: e.GID, Zone: e.Zone})
+}
+
 // newEntry describes info, which is nil for nothing.
 func newEntry(info *client.Info) entry {
 	if info == nil {
@@ -129,7 +133,7 @@ func (r *record) remake(ctx context.Context, c *client.Client) ([]client.Change,
 		return []client.Change{client.Rename(at, to), client.SetAttr(to, client.Attr{ChangeTime: attr.ChangeTime})}, nil
 	}
 	content, err := c.Seal(ctx, at, r.data)
-	return []client.Change{client.Write(at, content, attr).FromZone(r.after.Zone)}, err
+	return []client.Change{r.after.write(at, content, attr)}, err
 }
 
 // A batchUpdate gathers the changes of some tickets.
@@ -199,7 +203,7 @@ func (u *batchUpdate) appendAgain(ctx context.Context, r *record) ([]client.Chan
 	})
 	counts, _ := (&draft{appendedBytes: r.appended}).countSave(&found, false)
 	attr := client.Attr{Xattrs: xattrEdits{savesXattr: counts}.applyTo(found.Xattrs)}
-	return []client.Change{client.Write(at, content, attr).FromZone(r.after.Zone).IfVersion(found.Version)}, err
+	return []client.Change{r.after.write(at, content, attr).IfVersion(found.Version)}, err
 }
 
 // A longerFile reads a saved version with some bytes after it.

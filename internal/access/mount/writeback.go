@@ -114,7 +114,7 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 	at := n.path()
 	isNew, dir := n.isNew, n.parent
 	base := n.onto()
-	t := newTicket(actionWrite, at, client.Write(at, content, attr).FromZone(n.info.Zone))
+	t := newTicket(actionWrite, at, writeOf(at, content, attr, n.info))
 	t.content = content
 	t.file = f.client.OpenContent(n.info, content)
 	if d := n.draft; !d.positioned && !d.byPath && n.unsaved.Mode == nil {
