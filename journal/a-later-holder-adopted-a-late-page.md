@@ -7,10 +7,10 @@ Date: 2027-01-09. Status: fixed.
 **Cause.** A page has no author and no time. It was [taken for the work of any present holder](a-holders-mapped-write-was-dropped-as-late.md) that had the file open.
 A lock on the file itself also cleared an edit of being late, though it came after that edit.
 
-**Fix.** Before an exclusive lock lets other machines in, the kernel is made to hand over the dirty pages of all saved files that are not locked. Their changed bytes go into drafts, which are not saved.
+**Fix.** Before an exclusive lock lets other machines in, the kernel is made to hand over the dirty pages of all saved files that are not locked. They go into drafts, which are not saved.
 Such a draft is [late](unlock-does-not-save-a-childs-file.md) like one from `write`, and stays so whoever locks its file afterwards.
 
-At first all pages were compared byte by byte, and an unlock beside 2 MB of scattered changes took 10 s. Beyond 1,024 runs they are now taken whole, and it takes 0.08 s.
+At first only their changed bytes were taken. An unlock beside 2 MB of scattered changes then took 10 s, and [a record was torn](strangers-unlock-tears-a-holders-mapped-write.md).
 Collecting the pages when the later lock is taken would cost less, but misses a holder whose lock is older than the page.
 
 **Cost.** The kernel hands over only pages that it is told to drop. So each such unlock empties its cache of every file that is open for reading and writing, where it did that only for the holder's. The later holder can get `EIO` with the worker.

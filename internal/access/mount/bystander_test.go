@@ -4,6 +4,7 @@ package mount_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -113,21 +114,23 @@ func TestALaterHolderDoesNotAdoptALateEdit(t *testing.T) {
 	}
 }
 
-// The first byte is in a draft since the unlock. The page with the second is of the old version.
+// The second page is in a draft since the unlock. The first is still of the old version when it is changed.
 func TestAPageThatAnUnlockHasCollectedUndoesNoOtherBytes(t *testing.T) {
 	s := newBystanding(t)
+	rest := strings.Repeat(".", os.Getpagesize())
+	write(t, s.b+"/one", ".."+rest+".")
 	nextHolder := startJob(t, s.b, `pause; flock one sh -c 'printf B 1<>one'`)
 	file := open(t, s.a+"/one", os.O_RDWR)
-	memory, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err := unix.Mmap(int(file.Fd()), 0, len(rest)+3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	check(t, err)
-	memory[2] = 'x'
+	memory[len(memory)-1] = 'x'
 	check(t, s.letGo())
-	memory[3] = 'y'
+	memory[1] = 'y'
 	check(t, nextHolder())
 	check(t, flock(file, unix.LOCK_EX))
 	check(t, unix.Munmap(memory))
 	check(t, file.Close())
-	wantFile(t, s.b+"/one", "B.xy")
+	wantFile(t, s.b+"/one", "By"+rest+"x")
 }
 
 func TestALateEditKnowsWhatWasSavedBeforeARename(t *testing.T) {

@@ -29,6 +29,7 @@ const (
 
 // noteLateEdits comes before l lets other machines in.
 func (f *fileSystem) noteLateEdits(l *fileLock) {
+	head := f.client.Status().Head.Size
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !l.isExclusive() && !l.lost() {
@@ -43,6 +44,9 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 		f.handles[id] = h
 		switch n := h.node; {
 		case n.draft != nil && !n.draft.locked && len(n.draft.threads) > 0:
+			if n.lateness == onTime && n.draft.mapped && len(n.draft.holders) > 0 {
+				n.lateAfter = head // It may be the work of a holder whose lock goes on.
+			}
 			n.lateness = late
 		case n.draft != nil || l.lost():
 			n.lateness = max(n.lateness, lateUnlessLocked)
@@ -65,32 +69,14 @@ func (f *fileSystem) collectLatePages() {
 	ctx, cancel := context.WithTimeout(f.life, longestCollection)
 	defer cancel()
 	for n := range nodes {
-		n.pages.collectors++
 		n.markPagesStale()
 		f.mu.Unlock()
 		err := f.freshPages(ctx, n)
 		f.mu.Lock()
-		n.pages.collectors--
 		if err != nil {
 			n.lateness = late // Its pages may yet come.
 		}
 	}
-}
-
-// maxLateExtents bounds the work that an unlock waits for. Each run of changed bytes costs as much as a page.
-const maxLateExtents = 1024
-
-// writeLatePages writes only the changed bytes while those are few, so that the next holder's other edits of a page fail nothing.
-func (d *draft) writeLatePages(ctx context.Context, pages []byte, offset int64) error {
-	for len(d.written) < maxLateExtents && offset < d.kept {
-		size := min(pageSize, int64(len(pages)))
-		if err := d.writeDifferences(ctx, pages[:size], offset, nil); err != nil || size == int64(len(pages)) {
-			return err
-		}
-		pages = pages[size:]
-		offset += size
-	}
-	return d.write(pages, offset)
 }
 
 // hasLateEdit reports whether n's draft is such an edit. A mapping's pages may be as old as their handle, unless a holder has written them.
@@ -111,6 +97,12 @@ func (f *fileSystem) undoesNextHolder(ctx context.Context, n *node, newer *clien
 	base := d.base.Info()
 	if newer.Tree == base.Tree || !f.hasLateEdit(n) {
 		return false, nil
+	}
+	f.mu.Lock()
+	lateAfter := n.lateAfter
+	f.mu.Unlock()
+	if cameFirst, err := f.wasSavedBy(ctx, n, newer, lateAfter); cameFirst || err != nil {
+		return false, err
 	}
 	then, now := saveCountsOf(&base), saveCountsOf(newer)
 	switch {

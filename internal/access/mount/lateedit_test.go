@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,22 +40,4 @@ func TestAWaiterForAFileLeavesItsEndFreeToLock(t *testing.T) {
 	b := newLockBench(t)
 	b.check(b.bob.TryLock(t.Context(), mirrorOf(allBytes, false)))
 	b.check(b.fs.newEndLock(b.file).TryLock(t.Context(), endRange))
-}
-
-func TestLatePagesWithManyChangesMakeFewExtents(t *testing.T) {
-	b := newLockBench(t)
-	pages := bytes.Repeat([]byte("abc\x00"), 1<<15)
-	_, err := b.cluster.Client("bob").WriteFile(t.Context(), "/lock", make([]byte, len(pages)))
-	b.check(err)
-	d := &draft{scratch: newScratch(t.TempDir())}
-	b.check(b.fs.showNewest(t.Context(), b.file))
-	d = d.blank(b.file.file)
-	defer d.discard()
-	b.check(d.writeLatePages(t.Context(), pages, 0))
-	got := make([]byte, len(pages))
-	_, err = d.ReadAt(t.Context(), got, 0)
-	b.check(err)
-	if !bytes.Equal(got, pages) || len(d.written) > maxLateExtents+int(pageSize)/4 {
-		t.Errorf("it has %d extents, and reads as written: %v", len(d.written), bytes.Equal(got, pages))
-	}
 }

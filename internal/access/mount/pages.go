@@ -20,8 +20,6 @@ type pageState struct {
 	stale    client.Extent // covers all that was marked, and is not dropped yet
 	filledTo int64         // no page that begins here or later can be read without a request
 	requests int           // under way, for which the kernel has locked pages
-	// collectors counts the unlocks that wait for its dirty pages: see collectLatePages.
-	collectors int
 	// bypassed has, in order, what was written past the pages, until they are filled with it.
 	bypassed []client.Extent
 }

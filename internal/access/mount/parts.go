@@ -99,7 +99,17 @@ func (f *fileSystem) followsLastPart(n *node, in *fuse.WriteIn) bool {
 // followsMovedPart reports whether, moreover, the earlier parts were saved behind another machine's
 // append. The kernel counts on from where it had put them. The caller holds n's lock.
 func (f *fileSystem) followsMovedPart(n *node, in *fuse.WriteIn) bool {
-	return n.draft == nil && int64(in.Offset) < f.infoOf(n).Size && f.followsLastPart(n, in)
+	f.mu.Lock()
+	hasMoved := n.draft == nil && n.landedAt == n.info.Size && int64(in.Offset) < n.landedAt
+	f.mu.Unlock()
+	return hasMoved && f.followsLastPart(n, in)
+}
+
+// noteLanding comes when n's draft has been saved. The caller holds n's lock and mu.
+func (n *node) noteLanding() {
+	if written := n.draft.written; len(written) > 0 {
+		n.landedAt = written[len(written)-1].End
+	}
 }
 
 // mayHaveAppends is hasAppends that also counts writes at the end.

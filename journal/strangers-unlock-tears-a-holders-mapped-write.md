@@ -1,0 +1,11 @@
+# A stranger's unlock tore a holder's mapped write
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent test of [the fix for late pages](a-later-holder-adopted-a-late-page.md). A holder's record was mixed with the previous holder's, or failed with `EIO`.
+
+**Cause.** The unlock kept only the bytes that differed from the mapping's old version. And it made the page late for saves from before the holder's own lock.
+
+**Fix.** Pages are collected whole. One that may be a present holder's is late only for what is saved after that unlock. So a late page now fails even under a later lock of its file, if another machine has changed any byte of it.
+
+**Test.** `strangers-unlock-tears-a-holders-mapped-write`, which its finder saw fail without the fix.
