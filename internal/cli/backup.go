@@ -135,7 +135,7 @@ keys to.`,
 					printf("purged by an administrator: %s\n", count(r.Purged, "file"))
 				}
 				if r.Freed > 0 {
-					printf("scratch, and no longer kept: %s\n", count(r.Freed, "file"))
+					printf("scratch, and so not kept: %s\n", count(r.Freed, "file"))
 				}
 				printf("epoch %d: %s and %s are good, %d bad\n", v.Epoch(), count(r.Files, "file"), count(int(r.Bytes), "byte"), r.Bad)
 				if asJSON {
