@@ -189,9 +189,6 @@ func (f *fileSystem) pinNewest(ctx context.Context, n *node, flags uint32) (newe
 	if found != nil && needsContents && found.Tree != pinned.Tree {
 		err = f.overtakeDescriptors(ctx, n, pinned, found)
 	}
-	if err == nil && needsContents && wanted(flags) != fuse.W_OK {
-		f.showGrowthToReader(ctx, n)
-	}
 	if err == nil && wanted(flags) != fuse.W_OK {
 		err = f.lowerSize(ctx, n)
 	}

@@ -81,3 +81,18 @@ func TestAWriteAtTheSizeThatStatGaveLeavesNoHole(t *testing.T) {
 		wantFile(t, b+name, "old;bob;Aagain;last;B")
 	}
 }
+
+func TestANewReaderBesideAnUnsavedWriteAtTheEndHasTheNewestSize(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "old;")
+	writeAt(t, open(t, a+"/f", os.O_WRONLY), "A", int64(len("old;")))
+	check(t, appendTo(b+"/f", "bob;"))
+	reader := open(t, a+"/f", os.O_RDONLY)
+	for range 2 {
+		info, err := reader.Stat()
+		check(t, err)
+		if info.Size() != int64(len("old;bob;A")) {
+			t.Errorf("fstat gives %d bytes", info.Size())
+		}
+	}
+}

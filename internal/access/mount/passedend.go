@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 // Unsaved writes at a file's end will move behind another machine's appends. A stat must count those appends, but must not move
@@ -19,6 +20,8 @@ import (
 type passedEnd struct {
 	growth  int64    // since the draft's base
 	lookers []uint32 // the threads that have looked the file up, and have yet to ask for its attributes
+	// These processes have asked for the size, and have opened the file to read.
+	askers, readers []uint32
 }
 
 // unshownGrowth returns by how much n's unsaved writes are known to move. The caller holds mu.
@@ -38,6 +41,7 @@ func (f *fileSystem) notePassedEnd(ctx context.Context, n *node, newer *client.I
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.passedEnd.growth = growth
+	n.draft.isPassed = growth > 0
 }
 
 // noteLooker records a thread's lookup of n. The caller holds mu.
@@ -59,14 +63,40 @@ func (f *fileSystem) countUnshownGrowth(n *node, in *fuse.GetAttrIn, out *fuse.A
 	}
 }
 
-// showGrowthToReader comes before an open that can read, which would save those writes anyway. The caller holds no lock.
-func (f *fileSystem) showGrowthToReader(ctx context.Context, n *node) {
+// An interest is what a process does with a file.
+type interest int
+
+const (
+	asksForSize interest = iota
+	opensToRead
+	opensOtherwise
+)
+
+// noteInterest saves those writes once a process has both asked for n's size and opened it to read. That could map
+// all of it, and beyond its own size the kernel would ask for nothing. The caller holds no lock.
+func (f *fileSystem) noteInterest(ctx context.Context, n *node, thread uint32, what interest) {
 	hasGrown := func(*draft) bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		return n.unshownGrowth() > 0
 	}
-	if hasGrown(nil) {
+	if !hasGrown(nil) {
+		return
+	}
+	process := kernel.Thread(thread).Process()
+	f.mu.Lock()
+	end := &n.passedEnd
+	switch what {
+	case asksForSize:
+		end.askers = appendNew(end.askers, process)
+	case opensToRead:
+		end.readers = appendNew(end.readers, process)
+	case opensOtherwise:
+		end.lookers = deleteItem(end.lookers, thread)
+	}
+	mayMap := slices.Contains(end.askers, process) && slices.Contains(end.readers, process)
+	f.mu.Unlock()
+	if mayMap {
 		_ = f.flushIf(ctx, n, hasGrown) // A failure is for the writer to hear of.
 	}
 }
