@@ -70,7 +70,12 @@ func (c *Client) recover(ctx context.Context) (*Recovery, error) {
 	if err := c.checkNothingIsOpen(ctx, next); err != nil {
 		return nil, err
 	}
-	return c.succeed(ctx, next)
+	known := c.device.KnownPolicy()
+	r, err := c.succeed(ctx, next)
+	if err == nil {
+		c.warnOfCutOffPurges(known)
+	}
+	return r, err
 }
 
 // checkNothingIsOpen fails if the rule of a private or protected directory was cut off, and no administrator has seen to it.
@@ -163,14 +168,12 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if r.Forgotten, err = c.listCutOff(ctx, next.device, amendments); err != nil {
 		return nil, err
 	}
-	known := c.device.KnownPolicy()
 	d, err := c.device.Succeed(ctx, next.device, r.Evidence)
 	if err != nil {
 		return nil, err
 	}
 	c.replaceDevice(d)
 	c.keys.home.SetComparisons(nil) // they are of another generation, and only for show
-	c.repeatPurges(ctx, known, policy)
 	return r, nil
 }
 

@@ -234,8 +234,13 @@ func (r *Root) Resume(ctx context.Context, choice Resumption, progress func()) (
 			}
 		}
 		err = r.startGeneration(ctx, on, choice.Head, auditor, progress)
-		if err == nil && on != c {
-			recovery, err = c.succeed(ctx, on)
+		if err != nil || on == c {
+			return err
+		}
+		known := c.device.KnownPolicy()
+		if recovery, err = c.succeed(ctx, on); err == nil {
+			c.repeatPurges(ctx, known, recovery)
+			c.warnOfCutOffPurges(known)
 		}
 		return err
 	})
@@ -550,7 +555,7 @@ func facts(p *state.Policy) map[string]bool {
 		say(q.InForce(), "%s has a quota of %d bytes and %d files (0 is no limit)", subject, q.MaxBytes, q.MaxFiles)
 	}
 	for _, block := range p.Purged {
-		say(true, "contents %.8s are purged", block)
+		say(true, purgedFact, block)
 	}
 	for _, r := range p.Rules {
 		// A directory that was cut off has no name left to look up.
