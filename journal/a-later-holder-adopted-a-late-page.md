@@ -1,20 +1,21 @@
 # A later holder adopted a worker's late page
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed for `write`. Open for pages, where an attempt was undone.
 
 **Found by** an independent test of the fix for a holder's mapped write. A worker's dirty page outlived an unlock, and was then saved over the next holder's edit with no error.
 
 **Cause.** A page has no author and no time. It was [taken for the work of any present holder](a-holders-mapped-write-was-dropped-as-late.md) that had the file open.
 A lock on the file itself also cleared an edit of being late, though it came after that edit.
 
-**Fix.** Before an exclusive lock lets other machines in, the kernel is made to hand over the dirty pages of all saved files that are not locked. They go into drafts, which are not saved.
-Such a draft is [late](unlock-does-not-save-a-childs-file.md) like one from `write`, and stays so whoever locks its file afterwards.
+**Fix.** A draft that is [late](unlock-does-not-save-a-childs-file.md) stays so, whoever locks its file afterwards.
 
-At first only their changed bytes were taken. An unlock beside 2 MB of scattered changes then took 10 s, and [a record was torn](strangers-unlock-tears-a-holders-mapped-write.md).
-Collecting the pages when the later lock is taken would cost less, but misses a holder whose lock is older than the page.
+**The attempt for pages** is in 8c57bfb7. Before an exclusive lock let other machines in, the kernel had to hand over the dirty pages of all files, whose changed bytes went into late drafts. The scenario passed, but:
 
-**Cost.** The kernel hands over only pages that it is told to drop. So each such unlock empties its cache of every file that is open for reading and writing, where it did that only for the holder's. The later holder can get `EIO` with the worker.
-Until such a draft is saved, it [hides other machines' edits](unsaved-rewrite-hides-anothers-append.md) on its mount, as one from `write` does.
-A store that a worker makes after the unlock, beside a present holder, still counts as that holder's: both send the same requests.
+- An independent test found [a holder's record torn in silence](strangers-unlock-tears-a-holders-mapped-write.md).
+- An unlock beside 2 MB of scattered changes took 10 s.
+- Each unlock emptied the kernel's cache of every file that was open for reading and writing.
+- Such a draft [hides other machines' edits](unsaved-rewrite-hides-anothers-append.md) on its mount, which a dirty page does not.
 
-**Test.** `idle-holders-unlock-saves-a-late-page-over-the-next-holder`, and `TestALaterHolderDoesNotAdoptALateEdit`, whose four cases were seen to fail at 939509c. `TestAPageThatAnUnlockHasCollectedUndoesNoOtherBytes` guards against harm from the fix.
+e7127a11 mends the first two by taking whole pages. It had no independent test, so it was undone with the rest. It is left to try.
+
+**Tests.** `TestALaterHolderDoesNotAdoptALateEdit`, whose case was seen to fail at 939509c. `idle-holders-unlock-saves-a-late-page-over-the-next-holder` is expected to fail.

@@ -1,6 +1,6 @@
 # Another machine's append landed inside one writev
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed, but for `RWF_APPEND`, where an attempt was undone.
 
 **How it showed.** An independent test of the mount found it. A `writev` of 300 buffers was torn by another machine's append while the file had a reader.
 
@@ -21,16 +21,17 @@ Whoever appends to a marked version first sees that lock free. Its own save is c
 **Cost.** No request says how many buffers it had, so each `O_SYNC` append of 256 bytes or more counts as a part. It waits for one more update, and causes two, unless it follows another within 2 ms: those share a lock for 0.1 s.
 A holder that is paused or cut off for two seconds loses that lock like any other, and its call can then be torn, as a kill would cut it. A file that is not saved yet has no lock, so `O_SYNC` first saves it empty.
 
-**`RWF_APPEND`.** A request does not show that flag, so any write at the end that may be a part takes the same lock when a save follows it. The kernel gives the next part the offset at which it believes the last one to end.
-If a save has moved that behind another machine's append, the next write of the same thread and descriptor follows it, where it used to get `ESTALE` and cut its call short.
-Writes through pages are left out while the file is locked or was empty, since no read saves those. Only another descriptor's `close` can split them.
+**The attempt for `RWF_APPEND`** is in 8c57bfb7. A request does not show that flag, so any write at the end that might be a part took the same lock when a save followed it.
+The lock alone is not enough. The kernel gives the next part the offset at which it believes the last one to end, and a save may have moved that behind another machine's append. So the next write of the same thread and descriptor followed it there.
 
-This slows a program that opens a file which is not empty with `O_WRONLY` and `O_SYNC`, and writes 256 bytes or more at its end. One run on loopback, at a load average of 160 on 32 cores:
+The scenario passed. But such a part looks like a second `pwrite`, and an independent test found [one put at the wrong offset in silence](synced-write-under-a-range-lock-lands-at-the-files-end.md). e7127a11 mends that case.
+It still moves a `pwrite` that now gets `ESTALE`, and had no independent test, so all of it was undone.
+
+It slowed a program that opens a file which is not empty with `O_WRONLY` and `O_SYNC`, and writes 256 bytes or more at its end. One run on loopback, at a load average of 160 on 32 cores:
 
 | writes of 1,000 bytes, median ms | 939509c | with the lock |
 | --- | ---: | ---: |
 | each of 100 in a row | 8.2 | 11.0 |
 | one in 0.1 s | 14 | 22 |
 
-**Tests.** The scenarios `anothers-append-lands-inside-one-writev`, `anothers-append-lands-inside-a-synchronous-writev` and `anothers-append-lands-inside-a-writev-by-flag`.
-Two of the three cases of `TestNothingLandsInsideACallWithTheFlagToAppend` were seen to fail at 939509c. The one through pages did not meet its race there.
+**Tests.** The scenarios `anothers-append-lands-inside-one-writev` and `anothers-append-lands-inside-a-synchronous-writev`. `anothers-append-lands-inside-a-writev-by-flag` is expected to fail.

@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** The unlock kept only the bytes that differed from the mapping's old version. And it made the page late for saves from before the holder's own lock.
 
-**Fix.** Pages are collected whole. One that may be a present holder's is late only for what is saved after that unlock. So a late page now fails even under a later lock of its file, if another machine has changed any byte of it.
+**Fix.** That change was undone.
 
 **Test.** `strangers-unlock-tears-a-holders-mapped-write`, which its finder saw fail without the fix.

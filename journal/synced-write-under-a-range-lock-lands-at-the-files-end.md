@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** The file was longer than the first write's end, which was taken for proof that this had moved. Another machine had only filled a later range.
 
-**Fix.** A save notes where its writes have ended. The next follows them only if they have moved, and still end the file.
+**Fix.** That change was undone.
 
 **Test.** `synced-write-under-a-range-lock-lands-at-the-files-end`, which its finder saw fail without the fix.

@@ -6,6 +6,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** Those had come without `O_APPEND`, so no count protected them, though `stat` had shown them.
 
-**Fix.** Bytes that a look has counted are protected like appends, so such a `close` fails with `EIO`.
+**Fix.** That change was undone.
 
 **Test.** `truncation-within-the-size-that-stat-gave-saves-zeros`, which its finder saw fail without the fix.

@@ -37,4 +37,4 @@ Both scenarios passed. But with `a1`, Bob's append and then `a2`:
 or push the writer's later bytes from where it put them, or be overwritten. The reader could only wait for the writer's `close`, perhaps for ever. Today it gets a beginning of what is saved.
 
 **Tests.** `unsaved-rewrite-hides-anothers-append` and `open-misses-an-append-while-a-rewrite-goes-on` are expected to fail. `followers-of-an-overtaken-rewrite-read-one-version` passes, and failed with the second attempt.
-[A write at the end](stat-missed-an-append-beside-an-unsaved-write.md) no longer hides appends.
+[A write at the end](stat-missed-an-append-beside-an-unsaved-write.md) has its own entry.

@@ -165,9 +165,6 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			followed := f.followAppends(ctx, n)
 			// The kernel names a handle if it asks for a read or a seek, and not for fstat.
 			h, hasHandle := f.handle(in.Fh()), in.Flags()&fuse.FUSE_GETATTR_FH != 0
-			if !hasHandle {
-				f.noteInterest(ctx, n, in.Pid, asksForSize)
-			}
 			if !hasHandle || h.reads && !h.direct { // A writer's seek has locked the inode.
 				f.lowerSizeForReaders(ctx, n) // A log is followed when it is truncated too.
 			}
@@ -182,10 +179,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 				}
 			}
 		}
-		return f.withFreshPages(ctx, n, func() {
-			fillAttr(n, &out.Attr)
-			f.countUnshownGrowth(n, in, &out.Attr)
-		})
+		return f.withFreshPages(ctx, n, func() { fillAttr(n, &out.Attr) })
 	})
 }
 

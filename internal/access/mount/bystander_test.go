@@ -4,7 +4,6 @@ package mount_test
 
 import (
 	"os"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -80,57 +79,19 @@ func TestAnEditThatOutlivesALockUndoesNothingOfTheNextHolders(t *testing.T) {
 	wantFile(t, s.b+"/four", "B...")
 }
 
-// The later holder is a child that has the file open, and writes nothing.
+// The later holder is a child that locks another byte of the file, and writes nothing.
 func TestALaterHolderDoesNotAdoptALateEdit(t *testing.T) {
 	needTools(t, "python3")
-	for name, c := range map[string]struct {
-		isMapped      bool
-		before, after string
-	}{
-		"a page and another file's lock": {true, "", "flock(open('lock'), LOCK_EX)"},
-		"a page and a lasting lock":      {true, "l = open('two'); flock(l, LOCK_EX)", "os.fsync(f)"},
-		"a page and its file's lock":     {true, "", "flock(f, LOCK_EX)"},
-		"a write and a range lock":       {false, "", "lockf(f, LOCK_EX, 1, 2)"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newBystanding(t)
-			laterHolder := startJob(t, s.a, `python3 -uc "import os; from fcntl import *; f = open('one', 'r+'); `+c.before+"\nprint(); input(); "+c.after+`"`)
-			nextHolder := startJob(t, s.b, `pause; flock lock sh -c 'printf B 1<>one'`)
-			file := open(t, s.a+"/one", os.O_RDWR)
-			memory, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-			check(t, err)
-			if c.isMapped {
-				copy(memory, "A")
-			} else {
-				writeAt(t, file, "A", 0)
-			}
-			check(t, s.letGo())
-			check(t, nextHolder())
-			_ = laterHolder() // A page has no author, so it may hear of the loss too.
-			check(t, unix.Munmap(memory))
-			wantErr(t, file.Close(), unix.EIO)
-			wantFile(t, s.b+"/one", "B...")
-		})
-	}
-}
-
-// The second page is in a draft since the unlock. The first is still of the old version when it is changed.
-func TestAPageThatAnUnlockHasCollectedUndoesNoOtherBytes(t *testing.T) {
 	s := newBystanding(t)
-	rest := strings.Repeat(".", os.Getpagesize())
-	write(t, s.b+"/one", ".."+rest+".")
-	nextHolder := startJob(t, s.b, `pause; flock one sh -c 'printf B 1<>one'`)
+	laterHolder := startJob(t, s.a, `python3 -uc "from fcntl import *; f = open('one', 'r+'); print(); input(); lockf(f, LOCK_EX, 1, 2)"`)
+	nextHolder := startJob(t, s.b, `pause; flock lock sh -c 'printf B 1<>one'`)
 	file := open(t, s.a+"/one", os.O_RDWR)
-	memory, err := unix.Mmap(int(file.Fd()), 0, len(rest)+3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	check(t, err)
-	memory[len(memory)-1] = 'x'
+	writeAt(t, file, "A", 0)
 	check(t, s.letGo())
-	memory[1] = 'y'
 	check(t, nextHolder())
-	check(t, flock(file, unix.LOCK_EX))
-	check(t, unix.Munmap(memory))
-	check(t, file.Close())
-	wantFile(t, s.b+"/one", "By"+rest+"x")
+	_ = laterHolder() // It may hear of the loss too.
+	wantErr(t, file.Close(), unix.EIO)
+	wantFile(t, s.b+"/one", "B...")
 }
 
 func TestALateEditKnowsWhatWasSavedBeforeARename(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"io"
 	"slices"
-	"time"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -29,13 +28,11 @@ const (
 
 // noteLateEdits comes before l lets other machines in.
 func (f *fileSystem) noteLateEdits(l *fileLock) {
-	head := f.client.Status().Head.Size
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !l.isExclusive() && !l.lost() {
 		return
 	}
-	f.collectLatePages()
 	for id, h := range f.handles {
 		if !h.writes {
 			continue
@@ -44,37 +41,9 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 		f.handles[id] = h
 		switch n := h.node; {
 		case n.draft != nil && !n.draft.locked && len(n.draft.threads) > 0:
-			if n.lateness == onTime && n.draft.mapped && len(n.draft.holders) > 0 {
-				n.lateAfter = head // It may be the work of a holder whose lock goes on.
-			}
 			n.lateness = late
 		case n.draft != nil || l.lost():
 			n.lateness = max(n.lateness, lateUnlessLocked)
-		}
-	}
-}
-
-// longestCollection bounds an unlock's wait for strangers' pages, one of which a read may hold while its block is out of reach.
-const longestCollection = 10 * time.Second
-
-// collectLatePages puts what was changed through mappings into drafts. A page has no author and no time, so
-// later it could pass for the work of a present holder. The caller holds mu, which is let go of meanwhile.
-func (f *fileSystem) collectLatePages() {
-	nodes := map[*node]bool{}
-	for _, h := range f.handles {
-		if n := h.node; h.reads && h.writes && n.hasPages && !n.isNew && !n.gone && !f.isLocked(n) {
-			nodes[n] = true
-		}
-	}
-	ctx, cancel := context.WithTimeout(f.life, longestCollection)
-	defer cancel()
-	for n := range nodes {
-		n.markPagesStale()
-		f.mu.Unlock()
-		err := f.freshPages(ctx, n)
-		f.mu.Lock()
-		if err != nil {
-			n.lateness = late // Its pages may yet come.
 		}
 	}
 }
@@ -97,12 +66,6 @@ func (f *fileSystem) undoesNextHolder(ctx context.Context, n *node, newer *clien
 	base := d.base.Info()
 	if newer.Tree == base.Tree || !f.hasLateEdit(n) {
 		return false, nil
-	}
-	f.mu.Lock()
-	lateAfter := n.lateAfter
-	f.mu.Unlock()
-	if cameFirst, err := f.wasSavedBy(ctx, n, newer, lateAfter); cameFirst || err != nil {
-		return false, err
 	}
 	then, now := saveCountsOf(&base), saveCountsOf(newer)
 	switch {

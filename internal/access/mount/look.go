@@ -58,14 +58,10 @@ func (f *fileSystem) showNewer(ctx context.Context, n *node, newer *client.Info)
 	if d.previewOf != nil || d.isRewrite() && d.size == 0 && d.isCutOvertaken(newer) {
 		return f.preview(ctx, n)
 	}
-	if d.mayBeAppends() {
-		f.notePassedEnd(ctx, n, newer)
-		return nil
-	}
 	f.mu.Lock()
 	isAppenders := !slices.ContainsFunc(d.handles, func(id uint64) bool { return !f.handles[id].appends })
 	f.mu.Unlock()
-	keepsItsPlaces := !d.truncated && !d.overwritesAppends(newer)
+	keepsItsPlaces := !d.truncated && !d.mayBeAppends() && !d.overwritesAppends(newer)
 	if (keepsItsPlaces || d.isBare() && isAppenders && d.kept == d.base.Info().Size) && f.extends(ctx, f.client.OpenInfo(*newer), d.base.Info()) {
 		return f.catchUp(ctx, n)
 	}

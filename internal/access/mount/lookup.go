@@ -65,7 +65,6 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 	if err == nil {
 		err = f.withFreshPages(ctx, n, func() {
 			n.fillEntry(out)
-			n.noteLooker(who.Pid)
 			n.kernelSize.noteLookup(who.Pid, n.info.Size)
 		})
 	}

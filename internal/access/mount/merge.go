@@ -152,7 +152,7 @@ func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch d := n.draft; {
-	case kind != ofAttributes && n.endLock != nil && n.lastCall == callAwaitsSave:
+	case kind.appends && n.endLock != nil && n.lastCall == callAwaitsSave:
 		return false
 	case d == nil || n.gone:
 		return true
@@ -171,14 +171,14 @@ func (d *draft) isBare() bool { return len(d.written) == 0 }
 
 // mayReplace reports whether the draft may be saved as it is in place of a newer version, as the last to close.
 func (d *draft) mayReplace(newer *client.Info) bool {
-	carriesOldBytes := !d.isRewrite() && (d.isPassed || saveCountsOf(newer) != saveCountsOf(new(d.base.Info())))
+	carriesOldBytes := !d.isRewrite() && saveCountsOf(newer) != saveCountsOf(new(d.base.Info()))
 	return !d.isBare() && !carriesOldBytes && !d.isCutOvertaken(newer)
 }
 
 // overwritesAppends reports whether the draft has bytes where a newer version has appends that its writers never saw.
 func (d *draft) overwritesAppends(newer *client.Info) bool {
 	base := d.base.Info()
-	if d.isRewrite() || !d.isPassed && saveCountsOf(newer).Appends == saveCountsOf(&base).Appends {
+	if d.isRewrite() || saveCountsOf(newer).Appends == saveCountsOf(&base).Appends {
 		return false
 	}
 	beyond := d.after(base.Size)

@@ -62,7 +62,6 @@ type node struct {
 	openings         []opening    // who has opened it while it was new
 	refused          bool         // the draft is not shown to new opens: see refuse
 	lateness         lateness     // see lateedit.go
-	lateAfter        uint64       // the size of the history up to which no save makes it late
 	appended         bool         // the draft holds appended bytes, and nothing else
 	appendsStuck     bool         // their save has failed, so lookups get a node without them
 	passedBy         *client.Info // a version other than the draft's base, which a read has found since
@@ -82,11 +81,9 @@ type node struct {
 	extended   bool // it has, whether or not a program has seen that
 	watched    bool // see watchEnd
 	lastCall   callState
-	lastPart   part  // of that call
-	landedAt   int64 // where the writes of the last save have ended
+	lastCaller uint32 // its thread
 
 	pages       pageState
-	passedEnd   passedEnd
 	kernelSize  sizeBounds
 	shrinkage   shrinkage
 	failedWrite failedWrite // the last, until the file is next changed

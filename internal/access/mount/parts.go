@@ -34,13 +34,6 @@ const (
 
 func mayEndMidCall(info *client.Info) bool { return len(info.Xattrs[savesXattr]) == saveCountsSize+1 }
 
-// withSplitMark marks a value of savesXattr.
-func withSplitMark(value []byte) []byte {
-	counts := make([]byte, saveCountsSize)
-	copy(counts, value)
-	return append(counts, splitMark)
-}
-
 // A callState says whether the call that made a node's last append may send more.
 type callState int
 
@@ -61,59 +54,14 @@ func mayContinue(in *fuse.WriteIn, direct bool) bool {
 	return extentOf(in).End%pageSize == 0
 }
 
-// A part is a request that has written at a file's end.
-type part struct {
-	thread uint32
-	handle uint64
-	end    int64 // by the kernel's count
-}
-
 // noteAppend records a request's append to n. The caller holds mu.
-func (n *node) noteAppend(in *fuse.WriteIn, direct bool) {
-	n.lastPart = part{thread: in.Pid, handle: in.Fh, end: extentOf(in).End}
+func (n *node) noteAppend(thread uint32, mayContinue bool) {
+	n.lastCaller = thread
 	n.lastCall = callEnded
-	if mayContinue(in, direct) {
+	if mayContinue {
 		n.lastCall = callMayContinue
 	}
 }
-
-// notePositionedWrite is noteAppend for a write that may have had RWF_APPEND, and that a
-// save may follow before its call has ended. The caller holds n's lock.
-func (f *fileSystem) notePositionedWrite(n *node, in *fuse.WriteIn, direct bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if d := n.draft; d.mayBeAppends() && (direct || d.kept > 0 && !f.isLocked(n)) {
-		n.noteAppend(in, direct)
-	} else if n.lastCall == callMayContinue {
-		n.lastCall = callEnded
-	}
-}
-
-// followsLastPart reports whether a write may be the rest of a call at n's end.
-func (f *fileSystem) followsLastPart(n *node, in *fuse.WriteIn) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return n.lastCall == callMayContinue && n.lastPart == part{thread: in.Pid, handle: in.Fh, end: int64(in.Offset)}
-}
-
-// followsMovedPart reports whether, moreover, the earlier parts were saved behind another machine's
-// append. The kernel counts on from where it had put them. The caller holds n's lock.
-func (f *fileSystem) followsMovedPart(n *node, in *fuse.WriteIn) bool {
-	f.mu.Lock()
-	hasMoved := n.draft == nil && n.landedAt == n.info.Size && int64(in.Offset) < n.landedAt
-	f.mu.Unlock()
-	return hasMoved && f.followsLastPart(n, in)
-}
-
-// noteLanding comes when n's draft has been saved. The caller holds n's lock and mu.
-func (n *node) noteLanding() {
-	if written := n.draft.written; len(written) > 0 {
-		n.landedAt = written[len(written)-1].End
-	}
-}
-
-// mayHaveAppends is hasAppends that also counts writes at the end.
-func (d *draft) mayHaveAppends() bool { return d.hasAppends() || d.mayBeAppends() }
 
 // noteBetweenCalls records that the kernel has locked n's inode for the mount's own call. The caller holds mu.
 func (n *node) noteBetweenCalls() {
@@ -135,7 +83,7 @@ func (f *fileSystem) noteCallEnded(n *node) {
 func (f *fileSystem) noteCloser(n *node, thread uint32) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n.lastCall == callMayContinue && thread != 0 && thread == n.lastPart.thread {
+	if n.lastCall == callMayContinue && thread != 0 && thread == n.lastCaller {
 		n.lastCall = callAwaitsSave
 	}
 }
@@ -251,7 +199,7 @@ func (f *fileSystem) unlockEndAfterCall(n *node, lock *client.Lock) {
 	}
 	defer f.showSaved(f.life, n)
 	_ = n.with(f.life, func() (err error) { // A failure is logged. If it lasts, close reports it.
-		if n.endLock == lock && n.draft != nil && n.draft.mayHaveAppends() && !f.isRefused(n) {
+		if n.endLock == lock && n.draft != nil && n.draft.hasAppends() && !f.isRefused(n) {
 			err = f.save(f.life, n)
 		}
 		if n.endLock == lock {

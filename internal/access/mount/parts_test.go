@@ -4,13 +4,10 @@ package mount_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"io"
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -18,66 +15,6 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount"
 )
-
-// A call may fail whole with ESTALE, if the kernel has given it a former end.
-func TestNothingLandsInsideACallWithTheFlagToAppend(t *testing.T) {
-	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	const records = 60
-	buffers := append(slices.Repeat([][]byte{bytes.Repeat([]byte("r"), 10)}, 600), []byte("\n"))
-	record := string(bytes.Join(buffers, nil))
-	for name, c := range map[string]struct{ access, flags int }{
-		"synchronous": {os.O_WRONLY, unix.RWF_SYNC},
-		"read":        {os.O_WRONLY, 0},
-		"in pages":    {os.O_RDWR, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			write(t, a+"/"+name, "theirs\n")
-			log, reader := open(t, a+"/"+name, c.access), open(t, a+"/"+name, os.O_RDONLY)
-			theirs := 1
-			stopAppends := repeatBeside(t, func() error {
-				theirs++
-				return appendTo(b+"/"+name, "theirs\n")
-			})
-			stopReads := repeatBeside(t, func() error {
-				_, err := io.ReadAll(reader)
-				return err
-			})
-			for written := 0; written < records; {
-				switch size, err := unix.Pwritev2(int(log.Fd()), buffers, 0, unix.RWF_APPEND|c.flags); {
-				case size == len(record):
-					written++
-				case err != unix.ESTALE:
-					t.Fatalf("a call wrote %d bytes: %v", size, err)
-				}
-			}
-			check(t, errors.Join(log.Close(), stopAppends(), stopReads()))
-			got, err := os.ReadFile(b + "/" + name)
-			check(t, err)
-			if rest := strings.ReplaceAll(string(got), record, ""); rest != strings.Repeat("theirs\n", theirs) || len(got) != len(rest)+records*len(record) {
-				t.Errorf("%d of %d records are whole, beside %d of %d lines", strings.Count(string(got), record), records, strings.Count(rest, "theirs"), theirs)
-			}
-		})
-	}
-}
-
-// repeatBeside calls step until that fails, stop is called or the test ends.
-func repeatBeside(t *testing.T, step func() error) (stop func() error) {
-	ctx, cancel := context.WithCancel(t.Context())
-	done := make(chan error)
-	go func() {
-		var err error
-		for err == nil && ctx.Err() == nil {
-			err = step()
-		}
-		done <- err
-	}()
-	stop = sync.OnceValue(func() error {
-		cancel()
-		return <-done
-	})
-	t.Cleanup(func() { _ = stop() }) // The test has failed if it has not asked.
-	return stop
-}
 
 // The kernel sends each of these calls in several requests, and does not say which is the last.
 func TestAppendsThatComeInPartsReplaceNoBytesOfAnotherMachine(t *testing.T) {

@@ -148,7 +148,6 @@ type changeKind struct {
 	appends    bool
 	positioned bool
 	offset     int64 // at which it writes, or 0
-	goesOn     bool  // it may be the next part of a call: see followsLastPart
 	resizes    bool
 	size       int64 // that it sets, if it resizes
 }
@@ -166,7 +165,7 @@ func toSize(size uint64) changeKind {
 // admit takes n's lock for a request's change, once any draft that the change must not
 // share has been saved or dropped.
 func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error {
-	if kind.positioned && !kind.goesOn && !authorOf(ctx).mapped {
+	if kind.positioned && !authorOf(ctx).mapped {
 		f.noteCallEnded(n)
 	}
 	if kind != ofAttributes {
