@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/rootkey"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
@@ -99,6 +100,11 @@ func (r *Root) reachServers(ctx context.Context, trusted Head, mayStay func(*for
 
 func (c *Client) onServers(ctx context.Context, trusted Head) (*Client, error) {
 	isStopped, err := c.isStopped(ctx)
+	if errors.Is(err, device.ErrStranded) && c.device.IsNewcomer() { // its memory is as empty as a successor's
+		c.device.Trust(format.Head(trusted))
+		_, err = c.freshPolicy(ctx)
+		return c, err
+	}
 	if isStopped {
 		return c.successor(ctx, trusted)
 	}

@@ -165,23 +165,12 @@ func (s *pathSet) moved(from, to string) (names []string) {
 	if s.files[from] {
 		return []string{to}
 	}
-	for _, name := range s.within(from) {
-		names = append(names, to+name[len(from):])
-	}
-	return names
-}
-
-// within returns the paths at or below one.
-func (s *pathSet) within(top string) (names []string) {
-	if !s.parents[top] && s.files[top] {
-		return []string{top}
-	}
-	if !s.parents[top] {
+	if !s.parents[from] {
 		return nil
 	}
 	for name := range s.files {
-		if isWithin(name, top) {
-			names = append(names, name)
+		if isWithin(name, from) {
+			names = append(names, to+name[len(from):])
 		}
 	}
 	return names

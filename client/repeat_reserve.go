@@ -11,7 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// Putting something back takes room. So from the change that clears a name until the one
+// Putting something back takes room. So from the removal of a name until the change
 // that fills it again, no change may use the part of a quota that this would need.
 
 var errReserved = because(ErrOverQuota, "a quota would have no room to put back what has made way for later changes")
@@ -31,7 +31,7 @@ func (r reserve) under(q *Quota) (sum Usage) {
 	return sum
 }
 
-// findReserves says for each change that is still to be made which of the names that it clears are filled later.
+// findReserves gives one to each removal of a name that is filled later.
 func (r *resaver) findReserves(ctx context.Context, list []CutOff, earlier map[changeKey]step) error {
 	if len(list) == 0 {
 		return nil
@@ -39,26 +39,27 @@ func (r *resaver) findReserves(ctx context.Context, list []CutOff, earlier map[c
 	if policy, err := r.freshPolicy(ctx); err != nil || !policy.HasQuotas() {
 		return fail("read", "quotas", err)
 	}
-	var filled pathSet
-	isMovedTo := map[string]bool{}
+	isFilled := map[string]bool{}
 	for i := range slices.Backward(list) {
 		x := &list[i]
-		if x.Op == "remove" || x.Op == "rename" && x.To != x.Path {
-			x.reserve = reserve{}
-			for _, name := range filled.within(x.Path) {
-				if earlier[x.key()].done && r.exists(ctx, name) { // it has been put back
-					continue
-				}
-				usage, err := r.usageOnChosen(ctx, name, x.Op == "rename" && isMovedTo[name])
-				if err != nil {
-					return fail(x.Op, x.Path, err)
-				}
-				x.reserve[name] = usage
-			}
+		isDone := earlier[x.key()].done
+		if x.Op != "remove" && x.Op != "setattr" && !isDone {
+			isFilled[x.target()] = true
 		}
-		if x.Op != "remove" && x.Op != "setattr" && !earlier[x.key()].done {
-			filled.add([]string{x.target()})
-			isMovedTo[x.target()] = x.Op == "rename"
+		if x.Op != "remove" || !isFilled[x.Path] || isDone && r.exists(ctx, x.Path) { // it has been put back
+			continue
+		}
+		was, err := r.chosen.entry(ctx, x.Path)
+		if err != nil {
+			return fail(x.Op, x.Path, err)
+		}
+		r.progress()
+		switch {
+		case was == nil:
+		case was.IsDir():
+			x.reserve = reserve{x.Path: {Files: 1}}
+		default:
+			x.reserve = reserve{x.Path: {Bytes: was.Size, Files: 1}}
 		}
 	}
 	return nil
@@ -67,24 +68,6 @@ func (r *resaver) findReserves(ctx context.Context, list []CutOff, earlier map[c
 func (r *resaver) exists(ctx context.Context, name string) bool {
 	_, err := r.Stat(ctx, name)
 	return err == nil
-}
-
-func (r *resaver) usageOnChosen(ctx context.Context, name string, withContents bool) (Usage, error) {
-	defer r.progress()
-	was, err := r.chosen.entry(ctx, name)
-	switch {
-	case was == nil:
-		return Usage{}, err
-	case !was.IsDir():
-		return Usage{Bytes: was.Size, Files: 1}, nil
-	case !withContents:
-		return Usage{Files: 1}, nil
-	}
-	inside, err := r.chosen.Usage(ctx, name)
-	if isNoLongerKept(err) { // so it cannot be put back
-		err = nil
-	}
-	return Usage{Bytes: inside.Bytes, Files: inside.Files + 1}, err
 }
 
 // checkReserve fails if the changes that repeat x might leave too little room. freed is what they are sure to give back.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestSavingAgainGivesARewriteItsName(t *testing.T) {
@@ -50,8 +51,6 @@ func TestSavingAgainLeavesNoNameEmptyUnderAFullQuota(t *testing.T) {
 	}{
 		"a copy wants the room":      {cutOffCase{daveCut: "rm d/f; write g dave; write d/f new", since: "write g alice"}, client.Usage{Files: 3}},
 		"another file has grown":     {cutOffCase{daveCut: "rm d/f; rm g; write g large; write d/f new"}, client.Usage{Bytes: 6}},
-		"the file is moved aside":    {cutOffCase{daveCut: "mv d/f aside; write d/f new"}, client.Usage{Files: 3}},
-		"its directory is":           {cutOffCase{daveCut: "mv d aside; mkdir d; write d/f new"}, client.Usage{Files: 4}},
 		"its directory is removed":   {cutOffCase{daveCut: "rm d/f; rm d; write h 1; mkdir d; write d/f new"}, client.Usage{Files: 3}},
 		"the quota is passed anyway": {cutOffCase{daveCut: "rm d/f; write d/f new"}, client.Usage{Files: 1}},
 	} {
@@ -70,6 +69,17 @@ func TestSavingAgainLeavesNoNameEmptyUnderAFullQuota(t *testing.T) {
 				t.Errorf("with room there is %s", th.dave.contents("/docs"))
 			}
 		})
+	}
+}
+
+// The old version is safe under its new name, but a copy of it has no more room than its successor.
+func TestSavingAgainLeavesNoRenamedFilesNameEmptyUnderAFullQuota(t *testing.T) {
+	openbug.Expect(t)
+	th := cutOffCase{common: "write f old", daveCut: "mv f aside; write f new"}.split(t)
+	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 1}, "/docs"))
+	th.dave.saveAgain()
+	if th.dave.texts("/docs")["/docs/f"] == "" {
+		openbug.Shown(t, "both histories had f, and now there is only %s", th.dave.contents("/docs"))
 	}
 }
 

@@ -14,6 +14,7 @@ An empty memory may jump to one trusted head. For `recover` and a newcomer that 
 - The device's last structure may be lost too. Its successor then takes the counter and hash from the state.
 - A spot check of a lost epoch stalled a device for ever. It now fails in the same way, and a chosen head excuses the picks before it.
 
-**Not covered.** A stranded device that is no administrator's cannot `root claim`, since that takes no head on trust.
+**Not covered.** A stranded device that is no administrator's cannot `root claim`, since that takes no head on trust. A new home can: it takes office as a bearer, and then resumes.
+An independent test found that this first failed, as a newcomer may have no successor. It now trusts the head itself (`new-device-cannot-resume-past-lost-epochs`).
 
 **Test.** `nobody-can-read-a-restored-backup-whose-last-epochs-rotted` and `a-team-goes-on-past-a-backups-lost-epochs`, which both fail at 939509c, and `device/stranded_test.go`.

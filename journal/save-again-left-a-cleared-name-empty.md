@@ -1,6 +1,6 @@
 # `--save-again` left a name empty that both histories had filled
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: open for a rename under a full quota.
 
 **Found by** the recorder's profile `recovery`, with quotas and directories that change places. An independent test of recovery met it too.
 
@@ -8,10 +8,13 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** When a change is left whose target the recovery has cleared, that gets a copy of what the chosen head had there. Undoing the first half would not do, since other changes may rest on it. The copy parts hard links.
 
-**Under a full quota** that copy was refused too, as with seed 11501 of the recorder. So from the step that clears a name to the one that fills it, the room for the copy is reserved, and a change that might use it is left.
-That costs a read for each change meanwhile. Under a tight quota it also leaves some sequences that would have fitted, such as two large directories that change places.
+**Under a full quota** that copy was refused too, as with seed 11501 of the recorder. So from the removal of a name to the step that fills it, the room for the copy is reserved, and a change that might use it is left.
+That costs a read for each change meanwhile. Under a tight quota it also leaves some sequences that would have fitted, such as a removal, a large write elsewhere, and a small successor.
 The servers know nothing of the reserve, so a colleague who fills the quota in those moments can still take it. The change then stays in the list, and the old version in the history.
+
+**Still open** where the old file was renamed, and so is not lost: `TestSavingAgainLeavesNoRenamedFilesNameEmptyUnderAFullQuota`. 14497424 reserved room for those too.
+An independent test showed that it then refused a plain rotation of a log that filled 60% of its quota (`save-again-refuses-a-log-rotation-that-fits-its-quota`), so that part is undone. Moving the file back is left to try.
 
 We also weighed holding each removal back until the step that fills its name. A kill between that update and the note of it would let the next run remove the new version.
 
-**Test.** `TestSavingAgainLeavesNoNameEmptyUnderAFullQuota`, whose six cases all fail without the reserve, `TestSavingAgainPutsBackWhatMadeWayInVain`, `save-again-removes-a-file-whose-successor-a-quota-refuses`, and the recorder's rule `no-less`.
+**Test.** `TestSavingAgainLeavesNoNameEmptyUnderAFullQuota`, whose cases all fail without the reserve, `TestSavingAgainPutsBackWhatMadeWayInVain`, `save-again-removes-a-file-whose-successor-a-quota-refuses`, and the recorder's rule `no-less`.

@@ -49,7 +49,6 @@ type Config struct {
 	InviterDates     verify.InviterDates
 
 	isSuccessor bool
-	chosenHead  format.Head // that a successor may trust, or zero
 
 	Endpoint *wire.Endpoint
 	Window   int // updates in flight; the default is 64

@@ -239,7 +239,7 @@ func (sc *spotChecker) spotCheck(ctx context.Context, p *pick, from, to uint64) 
 	sc.mu.Lock()
 	head := *sc.verifier.SignedHead()
 	accepted := sc.verifier.Size()
-	chosen := max(sc.verifier.Policy.Settings.Resume.Size, sc.config.chosenHead.Size)
+	chosen := max(sc.verifier.Policy.Settings.Resume.Size, sc.session.chosenHead.Size)
 	sc.mu.Unlock()
 	if to > accepted { // an earlier run wrote down the pick, and crashed before its head was on disk
 		return 0, errors.New("the head has yet to cover the pick")

@@ -15,13 +15,21 @@ import (
 // ErrStranded is ErrLostHistory that stops all work.
 var ErrStranded = fmt.Errorf(`%w, and this device cannot get past it: an administrator must run "forkguard resume", and then this device "forkguard recover"`, ErrLostHistory)
 
+// Trust lets a device that has had no result yet start from a head, if lost history is in its way. With zero, that is its charter's.
+func (d *Device) Trust(chosen format.Head) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.session.chosenHead = chosen
+}
+
 // meetLoss is called, with the mutex held, once the nodes agree that lost history is in the way.
 func (se *session) meetLoss() {
-	chosen := se.config.chosenHead
+	chosen := se.chosenHead
 	if charter := se.verifier.Charter(); chosen.Size == 0 && charter != nil {
 		chosen = charter.Start
 	}
-	if se.verifier.Trusted != nil || se.verifier.Settled > 0 || se.isJob() || chosen.Size == 0 {
+	isTried := se.verifier.Trusted != nil && *se.verifier.Trusted == chosen
+	if isTried || se.verifier.Settled > 0 || se.isJob() || chosen.Size == 0 {
 		se.failAll(ErrStranded)
 		return
 	}

@@ -21,7 +21,7 @@ func TestALostPickStrandsTheDevice(t *testing.T) {
 func TestAChosenHeadExcusesOnlyTheLostPicksBeforeIt(t *testing.T) {
 	s := pickingStage(t)
 	chosen := s.Head(s.Size() - 3)
-	s.locked(func(d *Device) { d.config.chosenHead = chosen })
+	s.bob.Trust(chosen)
 	s.withholdExcerpts(wire.ErrLost)
 	s.jump()
 	s.until("the pick has come to the chosen head", func(d *Device) bool {
@@ -51,7 +51,7 @@ func TestOnlyTheTrustedHeadNeedsNoVouch(t *testing.T) {
 func TestADeviceThatHasWorkedTrustsNoHeadByItself(t *testing.T) {
 	s := pickingStage(t)
 	s.locked(func(d *Device) {
-		d.config.chosenHead = s.Head(s.Size())
+		d.session.chosenHead = s.Head(s.Size())
 		d.verifier.Settled = 1
 		if d.session.meetLoss(); d.verifier.Trusted != nil || d.failAllErr != ErrStranded {
 			t.Errorf("it trusts %v, and has failed with %v", d.verifier.Trusted, d.failAllErr)

@@ -20,7 +20,7 @@ const pausedFile = "paused"
 
 // Successor starts one, and has it take over the device's counter as the
 // servers' history has it. The caller closes it, or gives it to Succeed.
-// If lost history is in its way, it takes the chosen head on trust, unless that is zero.
+// chosen is as for Trust.
 func (d *Device) Successor(ctx context.Context, chosen format.Head) (*Device, error) {
 	if err := d.mayLeave(); err != nil {
 		return nil, err
@@ -28,7 +28,6 @@ func (d *Device) Successor(ctx context.Context, chosen format.Head) (*Device, er
 	c := d.config
 	c.Dir = filepath.Join(c.Dir, successorDir)
 	c.isSuccessor = true
-	c.chosenHead = chosen
 	c.OnAlarm = nil
 	c.Logger = slog.New(slog.DiscardHandler)
 	c.Invited = nil // it may name the branch that is being left
@@ -37,7 +36,7 @@ func (d *Device) Successor(ctx context.Context, chosen format.Head) (*Device, er
 	// A node that was removed on one side may be all there is on the other.
 	c.Nodes = append(c.Nodes[:len(c.Nodes):len(c.Nodes)], d.nodes()...)
 	if skippedTo, isPaused := unpause(c.Dir); isPaused {
-		next, err := startSuccessor(ctx, c, skippedTo)
+		next, err := startSuccessor(ctx, c, chosen, skippedTo)
 		if err == nil || ctx.Err() != nil {
 			return next, err
 		}
@@ -48,7 +47,7 @@ func (d *Device) Successor(ctx context.Context, chosen format.Head) (*Device, er
 	if err := os.RemoveAll(c.Dir); err != nil {
 		return nil, err
 	}
-	return startSuccessor(ctx, c, 0)
+	return startSuccessor(ctx, c, chosen, 0)
 }
 
 // unpause takes the mark away for good, so that a crash leaves none that is out of date.
@@ -59,11 +58,12 @@ func unpause(dir string) (skippedTo uint64, isPaused bool) {
 	return skippedTo, err == nil && os.Remove(path) == nil && durable.SyncDir(dir) == nil
 }
 
-func startSuccessor(ctx context.Context, c Config, skippedTo uint64) (*Device, error) {
+func startSuccessor(ctx context.Context, c Config, chosen format.Head, skippedTo uint64) (*Device, error) {
 	next, err := Open(c)
 	if err != nil {
 		return nil, err
 	}
+	next.Trust(chosen)
 	next.mu.Lock()
 	next.session.skippedTo = skippedTo
 	next.mu.Unlock()
