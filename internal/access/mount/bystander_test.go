@@ -117,3 +117,15 @@ func TestALateEditKnowsWhatWasSavedBeforeARename(t *testing.T) {
 	wantErr(t, files[2].Close(), unix.EIO)
 	wantFile(t, s.b+"/four", "Bob")
 }
+
+func TestAWorkersOwnLockDoesNotKeepItsEditFromBeingLate(t *testing.T) {
+	s := newBystanding(t)
+	nextHolder := startJob(t, s.b, `pause; flock lock sh -c 'printf B 1<>one'`)
+	check(t, flock(open(t, s.a+"/two", os.O_RDONLY), unix.LOCK_EX))
+	file := open(t, s.a+"/one", os.O_RDWR)
+	writeAt(t, file, "A", 0)
+	check(t, s.letGo())
+	check(t, nextHolder())
+	wantErr(t, file.Close(), unix.EIO)
+	wantFile(t, s.b+"/one", "B...")
+}

@@ -28,6 +28,7 @@ const (
 
 // noteLateEdits comes before l lets other machines in.
 func (f *fileSystem) noteLateEdits(l *fileLock) {
+	head := f.client.Status().Head.Size
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !l.isExclusive() && !l.lost() {
@@ -41,6 +42,9 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 		f.handles[id] = h
 		switch n := h.node; {
 		case n.draft != nil && !n.draft.locked && len(n.draft.threads) > 0:
+			if n.lateness == onTime && !n.draft.mapped && len(n.draft.holders) > 0 && !l.lost() {
+				n.lateAfter = head // It is the work of a holder whose lock goes on.
+			}
 			n.lateness = late
 		case n.draft != nil || l.lost():
 			n.lateness = max(n.lateness, lateUnlessLocked)
@@ -66,6 +70,12 @@ func (f *fileSystem) undoesNextHolder(ctx context.Context, n *node, newer *clien
 	base := d.base.Info()
 	if newer.Tree == base.Tree || !f.hasLateEdit(n) {
 		return false, nil
+	}
+	f.mu.Lock()
+	lateAfter := n.lateAfter
+	f.mu.Unlock()
+	if cameFirst, err := f.wasSavedBy(ctx, n, newer, lateAfter); cameFirst || err != nil {
+		return false, err
 	}
 	then, now := saveCountsOf(&base), saveCountsOf(newer)
 	switch {

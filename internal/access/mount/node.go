@@ -62,6 +62,7 @@ type node struct {
 	openings         []opening    // who has opened it while it was new
 	refused          bool         // the draft is not shown to new opens: see refuse
 	lateness         lateness     // see lateedit.go
+	lateAfter        uint64       // the size of the history up to which no save makes it late
 	appended         bool         // the draft holds appended bytes, and nothing else
 	appendsStuck     bool         // their save has failed, so lookups get a node without them
 	passedBy         *client.Info // a version other than the draft's base, which a read has found since

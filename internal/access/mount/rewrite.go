@@ -33,11 +33,7 @@ func (f *fileSystem) rebaseRewrite(ctx context.Context, n *node, newer *client.F
 	if !d.isRewrite() || d.lostItsLock() || !overwritesAll {
 		return nil, errOvertakenDraft
 	}
-	var wroteLast bool
-	err := f.client.Log(f.pathOf(n)).Each(ctx, func(last client.Version) bool {
-		wroteLast = last.Info != nil && last.Info.Version == info.Version && last.Epoch <= d.cut.writesFollow
-		return false
-	})
+	wroteLast, err := f.wasSavedBy(ctx, n, &info, d.cut.writesFollow)
 	if err != nil {
 		return nil, err
 	}
@@ -47,4 +43,16 @@ func (f *fileSystem) rebaseRewrite(ctx context.Context, n *node, newer *client.F
 	d.cut.of = info
 	d.cut.fencedSince = false
 	return d.layOver(ctx, newer, 0)
+}
+
+// wasSavedBy reports whether a version is the newest of n's file, and the history had it at some size.
+func (f *fileSystem) wasSavedBy(ctx context.Context, n *node, version *client.Info, size uint64) (was bool, err error) {
+	if size == 0 {
+		return false, nil
+	}
+	err = f.client.Log(f.pathOf(n)).Each(ctx, func(last client.Version) bool {
+		was = last.Info != nil && last.Info.Version == version.Version && last.Epoch <= size
+		return false
+	})
+	return was, err
 }
