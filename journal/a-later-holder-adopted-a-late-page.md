@@ -16,6 +16,6 @@ A lock on the file itself also cleared an edit of being late, though it came aft
 - Each unlock emptied the kernel's cache of every file that was open for reading and writing.
 - Such a draft [hides other machines' edits](unsaved-rewrite-hides-anothers-append.md) on its mount, which a dirty page does not.
 
-e7127a11 mends the first two by taking whole pages. It had no independent test, so it was undone with the rest. It is left to try.
+e7127a11 mends the first two by taking whole pages. Then [a page undid other bytes](strangers-unlock-makes-a-mapped-byte-undo-its-page.md) in silence. So a page is wrong both whole and in parts, and all was undone.
 
 **Tests.** `TestALaterHolderDoesNotAdoptALateEdit`, whose case was seen to fail at 939509c. `idle-holders-unlock-saves-a-late-page-over-the-next-holder` is expected to fail.
