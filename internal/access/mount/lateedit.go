@@ -28,12 +28,12 @@ const (
 
 // noteLateEdits comes before l lets other machines in.
 func (f *fileSystem) noteLateEdits(l *fileLock) {
+	head := f.client.Status().Head.Size
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !l.isExclusive() && !l.lost() {
 		return
 	}
-	f.collectLatePages()
 	for id, h := range f.handles {
 		if !h.writes {
 			continue
@@ -42,27 +42,13 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 		f.handles[id] = h
 		switch n := h.node; {
 		case n.draft != nil && !n.draft.locked && len(n.draft.threads) > 0:
+			if n.lateness == onTime && !n.draft.mapped && len(n.draft.holders) > 0 && !l.lost() {
+				n.lateAfter = head // It is the work of a holder whose lock goes on.
+			}
 			n.lateness = late
 		case n.draft != nil || l.lost():
 			n.lateness = max(n.lateness, lateUnlessLocked)
 		}
-	}
-}
-
-// collectLatePages puts what was changed through mappings into drafts. A page has no author and no time, so
-// later it could pass for the work of a present holder. The caller holds mu, which is let go of meanwhile.
-func (f *fileSystem) collectLatePages() {
-	nodes := map[*node]bool{}
-	for _, h := range f.handles {
-		if n := h.node; h.reads && h.writes && n.hasPages && !n.isNew && !n.gone && !f.isLocked(n) {
-			nodes[n] = true
-		}
-	}
-	for n := range nodes {
-		n.pages.collectors++
-		n.markPagesStale()
-		f.awaitFreshPages(n)
-		n.pages.collectors--
 	}
 }
 
@@ -84,6 +70,12 @@ func (f *fileSystem) undoesNextHolder(ctx context.Context, n *node, newer *clien
 	base := d.base.Info()
 	if newer.Tree == base.Tree || !f.hasLateEdit(n) {
 		return false, nil
+	}
+	f.mu.Lock()
+	lateAfter := n.lateAfter
+	f.mu.Unlock()
+	if cameFirst, err := f.wasSavedBy(ctx, n, newer, lateAfter); cameFirst || err != nil {
+		return false, err
 	}
 	then, now := saveCountsOf(&base), saveCountsOf(newer)
 	switch {
