@@ -217,10 +217,7 @@ func (r *Root) enrolItself(ctx context.Context, mayStay func(*format.Device) boo
 			return nil
 		}
 		id := format.DeviceID(len(p.Devices))
-		draft, _, err := c.prepare(ctx, p, id, func(d *draft) error {
-			fallback.revokeAgain(d)
-			return r.bear(d, mayStay)
-		})
+		draft, _, err := c.prepare(ctx, p, id, func(d *draft) error { return r.bear(d, mayStay) })
 		if err != nil {
 			return err
 		}
@@ -271,6 +268,9 @@ func (r *Root) pass(mayStay func(*format.Device) bool) (*format.Charter, error) 
 // recoverKeys gets an administrator's device the secrets that no amendment gave it: from those that its own
 // history led to, and else from the root keys' escrow. It keeps them in the home.
 func (r *Root) recoverKeys(ctx context.Context, on *Client) error {
+	if err := on.revokeAgain(ctx); err != nil {
+		return err
+	}
 	p, err := on.freshPolicy(ctx)
 	if err != nil {
 		return err

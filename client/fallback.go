@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -144,26 +145,39 @@ func (c *Client) invitedFallback() (*fallback, error) {
 	return f, nil
 }
 
-// revokeAgain does nothing if f is nil.
-func (f *fallback) revokeAgain(d *draft) {
-	for i := range d.Devices {
-		if f != nil && slices.Contains(f.revoked, d.Devices[i].Key) {
-			d.Devices[i].Revoked = true
-		}
+// revokeAgain repeats the revocations of the fallback by which the device has taken office, before it gets any key.
+// Its claim cannot do that, since only an enrolled device can anchor what they had saved in protected directories.
+func (c *Client) revokeAgain(ctx context.Context) error {
+	settings, err := c.keys.home.Settings()
+	if err != nil || len(settings.UsedFallback) == 0 {
+		return err
 	}
+	var f fallback
+	if codec.Decode(settings.UsedFallback, &f) != nil {
+		return ErrBrokenHome
+	}
+	return c.editAsAdmin(ctx, "claim", "", func(d *draft) error {
+		d.isPart, d.interim = true, true // all keys are replaced next
+		for i := range d.Devices {
+			if slices.Contains(f.revoked, d.Devices[i].Key) {
+				d.Devices[i].Revoked = true
+			}
+		}
+		return nil
+	})
 }
 
 // moveInvitation lets the device work under p, whose amendments these are, if its own claim has enrolled it there.
 func (r *Root) moveInvitation(f *fallback, p *state.Policy, amendments []format.Amendment) error {
 	c := r.client
 	isOwn := func(a format.Amendment) bool { return p.Devices[a.Signer].Key == c.key.Public() }
-	isOverlooked := func(d format.Device) bool { return !d.Revoked && slices.Contains(f.revoked, d.Key) }
-	if !slices.ContainsFunc(amendments, isOwn) || slices.ContainsFunc(p.Devices, isOverlooked) {
+	if !slices.ContainsFunc(amendments, isOwn) {
 		return errInvitationCutOff
 	}
 	moved := verify.Invitation{Number: p.Number, Policy: p.Hash}
 	err := c.keys.home.ChangeSettings(func(s *home.Settings) error {
 		s.Invited = codec.Encode(&moved)
+		s.UsedFallback = codec.Encode(f)
 		return nil
 	})
 	if err != nil {

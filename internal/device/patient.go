@@ -2,19 +2,21 @@ package device
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // A signed update may apply whatever goes wrong afterwards. Most callers are then told
 // ErrMayApply. A mount has no way to say that to a program, which takes any error to mean
 // that nothing has changed. So a patient update ends only with its outcome, with its
-// context, or with an alarm.
+// context, or with an alarm. Or with its token, since no node will tell that job any more.
 
 // keepsWaiting reports whether p, which may be nil, goes on after a failure. The mutex is held.
 func (pl *pipeline) keepsWaiting(p *PendingUpdate, failure error) bool {
-	if p == nil || !p.patient || pl.fatal != nil {
+	if p == nil || !p.patient || pl.fatal != nil || pl.endsToken(failure) {
 		return false
 	}
 	if !p.warned {
@@ -22,6 +24,16 @@ func (pl *pipeline) keepsWaiting(p *PendingUpdate, failure error) bool {
 		pl.config.Logger.Warn("an update may still apply, so its caller waits for the outcome", "error", failure)
 	}
 	return true
+}
+
+// endsToken reports whether a failure is the servers' last word to a job. An expiry is so only once the job's own clock agrees.
+func (pl *pipeline) endsToken(failure error) bool {
+	refusal, isRefusal := errors.AsType[tokenError](failure)
+	if !isRefusal || !pl.isJob() {
+		return false
+	}
+	restsOnClocks := refusal.reason == state.ErrTokenExpired || refusal.reason == state.ErrTokenTooLong
+	return !restsOnClocks || pl.config.Clock().Unix() >= int64(pl.config.Job.Token.Expires)
 }
 
 // insist calls step. If p is patient, it does so until that succeeds.

@@ -105,6 +105,7 @@ func TestAForkWhoseNotesAreBothStaleRaisesAnAlarm(t *testing.T) {
 func TestAForkThatOnlyTheLaterGenerationCanSeeRaisesAnAlarm(t *testing.T) {
 	openbug.Expect(t)
 	f := newForest(t, 0)
+	f.seals = false
 	f.allWork()
 	f.split(f.branches[0])
 	later, earlier := f.branches[0], f.branches[1]
