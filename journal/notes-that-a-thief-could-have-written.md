@@ -13,7 +13,7 @@ So a rule that mends one breaks the other.
 | With no root keys, each side's node rests on a key that the other has revoked. | `TestAForkWhoseSidesRevokedEachOthersKeysRaisesAnAlarm` | The revoked key's thief makes up the branch (`TestEndorsementsByAKeyOutOfOfficeStopNobody`). |
 | Each side has a new node, and has resumed under its own first root keys. | `TestAForkWhoseSidesResumedUnderTheirOwnFirstRootKeysRaisesAnAlarm` | One stolen administrator's key sponsors made-up root keys, which root keys exist to prevent (`TestOnlyAnAdministratorInOfficeCanSponsorAFirstCharter`). |
 | Each side has resumed since the other's note was written. | `TestAForkWhoseNotesAreBothStaleRaisesAnAlarm` | [Two restores](two-stale-notes-hide-a-fork.md). |
-| Stolen keys have made up the later generation's vector and window, so only that side sees the conflict. | `TestAForkThatOnlyTheLaterGenerationCanSeeRaisesAnAlarm` | For the later side, a note from before a restore. For the earlier, a note from a colleague who is ahead, while the servers are down. |
+| Stolen keys have made up the later generation's vector and window, so only that side sees the conflict. | None: neither 200 random forests nor one built by hand has shown it. | For the later side, a note from before a restore. For the earlier, a note from a colleague who is ahead, while the servers are down. |
 
 None of these is ever called "consistent". In the last, one side is told "forked", and the other finishes nothing more.
 

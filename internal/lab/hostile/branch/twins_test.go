@@ -101,34 +101,6 @@ func TestAForkWhoseNotesAreBothStaleRaisesAnAlarm(t *testing.T) {
 	openbug.Shown(t, "each side has set the other's note aside")
 }
 
-// Stolen keys make up the later side's vector and window, so only its policy shows the fork.
-func TestAForkThatOnlyTheLaterGenerationCanSeeRaisesAnAlarm(t *testing.T) {
-	openbug.Expect(t)
-	f := newForest(t, 0)
-	f.seals = false
-	f.allWork()
-	f.split(f.branches[0])
-	later, earlier := f.branches[0], f.branches[1]
-	for i, m := range f.members {
-		m.on = f.branches[i%2]
-	}
-	f.usurp(earlier, "amends nothing", func(*Branch) format.Edits { return format.Edits{} })
-	f.administer("prepares to resume", func(*Branch) format.Edits { return format.Edits{} })
-	f.administer("resumes", f.chartered(resumeHere))
-	for range 100 {
-		later.history.Order(Random())
-	}
-	f.members[0].on = earlier // for a moment, since inflate spares the administrator's branch
-	f.inflate(later)
-	f.members[0].on = later
-	f.allWork()
-	for _, x := range f.exchanges() {
-		if f.judge(x, false) == forkCutOff {
-			openbug.Shown(t, "nobody has an alarm; %s", forkCutOff)
-		}
-	}
-}
-
 func TestARootKeyFromABranchThatLostRaisesNoAlarm(t *testing.T) {
 	openbug.Expect(t)
 	w := newWorld(t, "laptop", "bob", "carol")
