@@ -13,7 +13,7 @@ Date: 2027-01-09. Status: fixed.
 
 5. A node got a false sighting, from which the servers could not follow it. See below.
 
-**Tests.** `writeback-rename-race-fails-calls-with-eio`. For the fifth cause, the three in `own_rename_test.go`, each of which was seen to fail without the fix.
+**Tests.** `writeback-rename-race-fails-calls-with-eio`. For the fifth cause, the four in `own_rename_test.go`, each of which was seen to fail without the fix.
 
 ## The fifth cause
 
@@ -26,3 +26,5 @@ A build with random pauses and a trace gave a file a second node in most runs, a
 
 Such a file could not be followed after another machine's rename either. Now the creation's own path wins, and an `open` that has only lost track of its file gets no second node.
 The same mistake had a second place: a read from the overlay passed for one of the saved tree if the queue had emptied since.
+
+With that fix, six runs with pauses gave no second node. One showed a lesser race: a file was renamed there and back while the servers were asked for it, and their answer replaced its true path. A search now yields to any rename by its own mount.

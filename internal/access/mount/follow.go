@@ -219,6 +219,11 @@ func (f *fileSystem) relocateByPath(ctx context.Context, n *node, left string) e
 // relocate finds an entry that has left a path. It fails with ErrNotExist
 // if the entry is proved to be removed, and with ErrUntraced if nothing is proved.
 func (f *fileSystem) relocate(ctx context.Context, n *node, left string) error {
+	f.mu.Lock()
+	began := f.serial
+	f.mu.Unlock()
+	// This mount may rename it there and back, and the servers may have only the first of those.
+	hasMoved := func() bool { return n.path() != left || n.wasMovedHereSince(began) }
 	if err := f.queue.drain(ctx); err != nil {
 		return err
 	}
@@ -228,7 +233,7 @@ func (f *fileSystem) relocate(ctx context.Context, n *node, left string) error {
 	f.mu.Lock()
 	seen := n.seen
 	seen.ID, seen.Chain, seen.Zone = n.info.ID, n.info.Chain, n.info.Zone
-	foundMeanwhile := n.path() != left
+	foundMeanwhile := hasMoved()
 	f.mu.Unlock()
 	if foundMeanwhile {
 		return nil
@@ -240,7 +245,7 @@ func (f *fileSystem) relocate(ctx context.Context, n *node, left string) error {
 	if errors.Is(err, client.ErrNotExist) {
 		f.buryAll(n)
 	}
-	if err != nil || n.path() != left {
+	if err != nil || hasMoved() {
 		return err
 	}
 	f.noteSeen(n, at, &found)

@@ -3,8 +3,10 @@
 package mount
 
 import (
+	"context"
 	"math"
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -16,6 +18,9 @@ import (
 func (b logBench) deferRename(from, to string) {
 	b.Helper()
 	dir := b.walk("d").id
+	for b.fs.client.Owned("/d/f") == nil { // The lease may have lapsed.
+		_, _ = b.fs.client.Own(b.Context(), "/d")
+	}
 	b.wantOK(b.fs.Rename(nil, &fuse.RenameIn{InHeader: fuse.InHeader{NodeId: dir}, Newdir: dir}, from, to))
 }
 
@@ -66,5 +71,33 @@ func TestAnOpenThatLostTrackOfItsFileGetsNoSecondNode(t *testing.T) {
 	b.applyAsBob(client.Rename("/away", "/lock"))
 	if b.walkTo("lock") != b.file.id {
 		t.Error("the file has a second node, whose rewrites can overtake those of the first")
+	}
+}
+
+// A meddlingContext calls a function before any wait.
+type meddlingContext struct {
+	context.Context
+	meddle func()
+}
+
+func (c meddlingContext) Done() <-chan struct{} {
+	c.meddle()
+	return c.Context.Done()
+}
+
+func TestAFileThatIsRenamedThereAndBackDuringASearchKeepsItsName(t *testing.T) {
+	b := newLogBench(t, "here")
+	b.saveQueue(func() {})
+	n := b.walk("d", "here")
+	renamed := false
+	ctx := meddlingContext{t.Context(), sync.OnceFunc(func() {
+		b.deferRename("here", "there")
+		b.saveQueue(func() {})
+		b.deferRename("there", "here")
+		renamed = true
+	})}
+	b.check(b.fs.relocate(ctx, n, "/d/here"))
+	if at := b.fs.pathOf(n); at != "/d/here" || !renamed {
+		t.Errorf("it is taken to be at %s; the renames have come: %v", at, renamed)
 	}
 }
