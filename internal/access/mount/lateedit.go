@@ -33,7 +33,6 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 	if !l.isExclusive() && !l.lost() {
 		return
 	}
-	f.collectLatePages()
 	for id, h := range f.handles {
 		if !h.writes {
 			continue
@@ -46,23 +45,6 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 		case n.draft != nil || l.lost():
 			n.lateness = max(n.lateness, lateUnlessLocked)
 		}
-	}
-}
-
-// collectLatePages puts what was changed through mappings into drafts. A page has no author and no time, so
-// later it could pass for the work of a present holder. The caller holds mu, which is let go of meanwhile.
-func (f *fileSystem) collectLatePages() {
-	nodes := map[*node]bool{}
-	for _, h := range f.handles {
-		if n := h.node; h.reads && h.writes && n.hasPages && !n.isNew && !n.gone && !f.isLocked(n) {
-			nodes[n] = true
-		}
-	}
-	for n := range nodes {
-		n.pages.collectors++
-		n.markPagesStale()
-		f.awaitFreshPages(n)
-		n.pages.collectors--
 	}
 }
 
