@@ -3,12 +3,10 @@ package mount
 import (
 	"os"
 	"path/filepath"
-
-	"forkguard.dev/forkguard/internal/access/kept"
 )
 
 // unsavedDir is the folder in the home that has deferred changes which were not saved.
-const unsavedDir = kept.Dir
+const unsavedDir = "unsaved"
 
 // Unsaved returns the folders in a home in which mounts have kept changes that
 // they deferred and could not save. Each has a file that lists them.

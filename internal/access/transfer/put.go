@@ -549,7 +549,7 @@ func (p *putter) upload(local, name string) (*client.Content, fs.FileInfo, error
 	var content *client.Content
 	info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
 		if !p.DryRun {
-			content, err = uploadVersion(p.ctx, p.client, name, local, r, p.observer)
+			content, err = Upload(p.ctx, p.client, name, local, r, p.observer)
 		} else if holdsKey(p.client, readSmall(local)) {
 			err = keyError(local)
 		}

@@ -30,8 +30,16 @@ func hasSpecialMark(info *client.Info) bool {
 }
 
 // Upload stores what r holds, for the file at name, unless that is a private key. It calls r source.
+// It decrypts a copy that a mount has kept.
 func Upload(ctx context.Context, c *client.Client, name, source string, r io.Reader, o Observer) (*client.Content, error) {
-	in := &localReader{in: r, observer: o}
+	plain, err := fromDisk(o, func() (io.Reader, error) { return kept.Open(c, r) })
+	if errors.Is(err, kept.ErrOtherDevice) {
+		err = fmt.Errorf("%s: %w", source, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	in := &localReader{in: plain, observer: o}
 	var head keyBuffer
 	content, err := c.Upload(ctx, name, io.TeeReader(in, io.MultiWriter(&head, meter{o})))
 	if holdsKey(c, head) { // a file this small leaves the device only with its update
@@ -55,19 +63,10 @@ func UploadFile(ctx context.Context, c *client.Client, local, name string, o Obs
 	}
 	var content *client.Content
 	info, err := readVersion(local, 0, o, func(r io.Reader, _ fs.FileInfo) (err error) {
-		content, err = uploadVersion(ctx, c, name, local, r, o)
+		content, err = Upload(ctx, c, name, local, r, o)
 		return err
 	})
 	return content, info, err
-}
-
-// uploadVersion is Upload for a local file, which may be one that a mount has kept in a home, and encrypted.
-func uploadVersion(ctx context.Context, c *client.Client, name, local string, r io.Reader, o Observer) (*client.Content, error) {
-	plain, err := fromDisk(o, func() (io.Reader, error) { return kept.OpenIfInHome(c, local, r) })
-	if err != nil {
-		return nil, err
-	}
-	return Upload(ctx, c, name, local, plain, o)
 }
 
 // A file that changes is read maxReads times, with a pause for its writer to finish.

@@ -20,6 +20,8 @@ PY
 kept=$(echo $C/users/alice/unsaved/*); [ -d $kept ] || exit 2
 if grep -rl the-secret $kept || ls $kept | grep the-secret; then exit 1; fi
 as alice put -r $kept /rescued && as bob cat /rescued/0000 | cmp - $T/text || exit 1
+cp $kept/0000 $T/moved; as alice put $T/moved /moved && as bob cat /moved | cmp - $T/text || exit 1
+as alice put - /piped <$T/moved && as bob cat /piped | cmp - $T/text || exit 1
 if as bob put $kept/0000 /garbled; then echo "another device has saved a copy that it cannot read"; exit 1; fi
 head -c -70000 $kept/0000 >$kept/short
 if as alice put $kept/short /short; then echo "a copy that was cut short is saved"; exit 1; fi
