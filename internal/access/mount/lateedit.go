@@ -42,8 +42,8 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 		f.handles[id] = h
 		switch n := h.node; {
 		case n.draft != nil && !n.draft.locked && len(n.draft.threads) > 0:
-			if n.lateness == onTime && !n.draft.mapped && len(n.draft.holders) > 0 && !l.lost() {
-				n.lateAfter = head // It is the work of a holder whose lock goes on.
+			if n.lateness == onTime && !n.draft.mapped && len(n.draft.holders)+len(n.draft.employers) > 0 && !l.lost() {
+				n.lateAfter = head // It is work under a lock that goes on.
 			}
 			n.lateness = late
 		case n.draft != nil || l.lost():
