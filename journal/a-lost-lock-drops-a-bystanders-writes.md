@@ -36,6 +36,7 @@ A process that has the lock's descriptor now counts as its holder (`daemons-appe
 **Why it was undone.** Three independent tests in a row broke it, each after the last one's finds were mended. The third found that a holder's background job, which has neither its ancestry nor its descriptor, passed for a stranger.
 Its append under a lost lock was saved after the next holder's, and every call succeeded. The attempt must decide whose draft outlasts a lost lock, and FUSE does not say. An `EIO` with a copy in `unsaved/` is the lesser harm.
 Even with it, two of the recorder's three last runs failed bystanders.
+Without it, seeds 53101, 53102 and 53103 failed 804, 152 and 226 such calls, of about 33,000 calls each. They broke no rule but the two on patience.
 
 **Why no mount can meet the recorder's rule.** Take two runs in which H holds a lock on one mount, and an unrelated process W writes `journal` there and closes it. Before the close, another machine takes the lock, finds no journal, and commits.
 
