@@ -159,9 +159,6 @@ func (c *Client) purgeUnderBar(ctx context.Context, plan *Purge, check func(cont
 		err = check(ctx, plan)
 	}
 	if err == nil {
-		err = c.keys.home.AddPurges(roots)
-	}
-	if err == nil {
 		err = endBar(ctx, roots)
 	}
 	if err == nil || errors.Is(err, errBarLifted) {

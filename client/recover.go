@@ -70,12 +70,7 @@ func (c *Client) recover(ctx context.Context) (*Recovery, error) {
 	if err := c.checkNothingIsOpen(ctx, next); err != nil {
 		return nil, err
 	}
-	known := c.device.KnownPolicy()
-	r, err := c.succeed(ctx, next)
-	if err == nil {
-		c.warnOfCutOffPurges(known)
-	}
-	return r, err
+	return c.succeed(ctx, next)
 }
 
 // checkNothingIsOpen fails if the rule of a private or protected directory was cut off, and no administrator has seen to it.
@@ -168,12 +163,17 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if r.Forgotten, err = c.listCutOff(ctx, next.device, amendments); err != nil {
 		return nil, err
 	}
+	purged := c.device.KnownPolicy().Purged
 	d, err := c.device.Succeed(ctx, next.device, r.Evidence)
 	if err != nil {
 		return nil, err
 	}
 	c.replaceDevice(d)
 	c.keys.home.SetComparisons(nil) // they are of another generation, and only for show
+	// None is repeated unasked, since a thief's purge or a mistaken one may be the very reason for a restore.
+	if undone := slices.DeleteFunc(slices.Clone(purged), policy.IsPurged); len(undone) > 0 {
+		c.log.Warn(`purges were cut off; if those were meant, an administrator must run "forkguard purge PATH" again`, "versions", len(undone))
+	}
 	return r, nil
 }
 

@@ -64,7 +64,6 @@ func (r *Root) Survey(ctx context.Context, progress func()) (s *Survey, err erro
 		} else if err != nil {
 			return err
 		}
-		c.announceRepeatedPurges(on.device.KnownPolicy())
 		s.Own, err = on.device.HistoryContains(ctx, c.device.Head())
 		return err
 	})
@@ -85,7 +84,6 @@ func (c *Client) glance(ctx context.Context) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.announceRepeatedPurges(branch.Current)
 	differences := slices.Insert(describeBranch(branch), 0, "WARNING: "+errOnlyOnTrust.Error())
 	return &Survey{Audited: Audited{From: g.Head.Size, Head: Head(g.Head)}, Own: g.HoldsOwn, Differences: differences}, nil
 }
@@ -234,13 +232,8 @@ func (r *Root) Resume(ctx context.Context, choice Resumption, progress func()) (
 			}
 		}
 		err = r.startGeneration(ctx, on, choice.Head, auditor, progress)
-		if err != nil || on == c {
-			return err
-		}
-		known := c.device.KnownPolicy()
-		if recovery, err = c.succeed(ctx, on); err == nil {
-			c.repeatPurges(ctx, known, recovery)
-			c.warnOfCutOffPurges(known)
+		if err == nil && on != c {
+			recovery, err = c.succeed(ctx, on)
 		}
 		return err
 	})
@@ -555,7 +548,7 @@ func facts(p *state.Policy) map[string]bool {
 		say(q.InForce(), "%s has a quota of %d bytes and %d files (0 is no limit)", subject, q.MaxBytes, q.MaxFiles)
 	}
 	for _, block := range p.Purged {
-		say(true, purgedFact, block)
+		say(true, "contents %.8s are purged", block)
 	}
 	for _, r := range p.Rules {
 		// A directory that was cut off has no name left to look up.

@@ -13,37 +13,15 @@ const purgeAndRestore = `forkguard dev up c --nodes 1; echo secret | bob put - /
 func TestAResumeSaysThatAPurgeMustBeRepeated(t *testing.T) {
 	s := newShell(t)
 	s.ok(purgeAndRestore)
-	s.exits(0, "alice resume", "repeats the purges", "users/alice/purges")
-	s.exits(0, "rm c/users/alice/purges; alice resume $(alice resume)", "Recovered", "forkguard purge PATH")
-	s.prints("alice cat --at kept /leak", "secret\n")
+	s.exits(0, "alice resume $(alice resume)", "Recovered", "forkguard purge PATH")
 	s.exits(1, "alice purge --yes /leak; alice cat --at kept /leak", "has purged")
 }
 
 func TestARestoreFromABackupUndoesNoPurge(t *testing.T) {
-	s := newShell(t)
-	s.ok(purgeAndRestore)
-	s.exits(0, "alice resume $(alice resume)", "have been repeated")
-	s.exits(1, "alice cat --at kept /leak", "has purged")
-	s.exits(1, "carol cat --at kept /leak", "has purged")
-}
-
-func TestARepeatedPurgeSparesAFileThatTheRestoreBroughtBack(t *testing.T) {
-	s := newShell(t)
-	s.ok(`forkguard dev up c --nodes 1; echo secret | bob put - /old; echo secret | bob put - /present
-		alice snapshot add kept; bob rm /old;` + backUp + `
-		bob rm /present; alice purge --yes /old; alice purge --yes /present;` + restore)
-	s.exits(0, "alice resume $(alice resume)", "Recovered", "can be read again", "/present")
-	s.exits(1, "alice cat --at kept /old", "has purged")
-	s.prints("alice cat /present", "secret\n")
-}
-
-// See journal/a-purge-left-refused-saves.md.
-func TestARestoreUndoesNoPurgeOfAnotherAdministrator(t *testing.T) {
 	openbug.Expect(t)
 	s := newShell(t)
-	s.ok(`forkguard dev up c --nodes 1; alice user admin bob yes; echo secret | bob put - /leak
-		alice snapshot add kept; bob rm /leak;` + backUp + "bob purge --yes /leak; alice ls /;" + restore)
-	s.ok("alice resume $(alice resume); bob recover")
+	s.ok(purgeAndRestore)
+	s.ok("alice resume $(alice resume)")
 	if strings.Contains(s.ok("alice cat --at kept /leak || true"), "secret") {
 		openbug.Shown(t, "the purged version can be read again")
 	}
