@@ -12,5 +12,6 @@ At first it did so only until it was a minute old. But an original that is stopp
 Nodes that restore one backup each draw an id, and may upload before they agree on one. Their records would then stop their own cluster. So a node that has not yet been ready records no id, and only its head counts.
 
 **Cost.** Every restore or rebuild under the old prefix needs that step, which both commands mention. Until then the bucket grows, keeps purged blocks, and `forkguard_node_collection_failing` is 1.
+So does, once, a cluster that was restored or rebuilt under c5aac43, as an independent test showed: its last record has no id, and so looks just like its original's.
 
 **Tests.** `restored-copy-sweeps-the-bucket-of-an-idle-cluster`. `TestARestoredCopySparesTheBucketOfAStoppedOriginal` and `TestAnIDThatNeverServedStopsNoSweep` each fail without their part.

@@ -53,7 +53,6 @@ first writes a marker, and then writes or finds the block. A sweep copies the bl
 deletes it, and only then looks for markers; if there is one it puts the block back. Whichever way they
 interleave, the user sees that the block is gone or the sweep sees the marker. Reads look in the trash, so
 a sweep may die at any step. `TestAUseJustBeforeTheDeleteSavesABlockInS3` forces both cases on Ceph.
-Objects [have since got names of their own](a-repeated-delete-removes-a-live-block.md).
 
 The price is two requests for each put, one after the other: a put of 2 KB takes 9.7 ms on a local Ceph,
 against 1.2 ms on the nodes' disks. With 16 readers at once, one in a hundred small reads from that Ceph

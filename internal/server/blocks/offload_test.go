@@ -15,7 +15,7 @@ import (
 func counting(g *gate) (checks, others *atomic.Int64) {
 	checks, others = new(atomic.Int64), new(atomic.Int64)
 	g.Store(new(func(r *http.Request) bool {
-		if r.Method == http.MethodHead || r.URL.Query().Has("prefix") {
+		if r.Method == http.MethodHead {
 			checks.Add(1)
 		} else if !r.URL.Query().Has("location") { // which a node asks only at first
 			others.Add(1)
@@ -76,7 +76,7 @@ func TestOneOwnerUploadsEachSmallBlock(t *testing.T) {
 		t.Error("that should be a mark and the block")
 	}
 	if each := float64(checks.Load()) / float64(len(blocks)); each > 3.5 {
-		t.Errorf("%.2f checks for each block, which should be one for duplicates and two of the receipt", each)
+		t.Errorf("%.2f checks for each block, which should be one for a tombstone and two of the receipt", each)
 	}
 	c.wantStored(c.nodes[0], blocks)
 }

@@ -2,27 +2,17 @@ package blocks
 
 import (
 	"errors"
-	"net/http"
-	"strings"
 	"testing"
-	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
 func TestErasingFromS3LeavesNoObjectAndNoCachedCopy(t *testing.T) {
-	var g gate
-	c := newCluster(t, 1, onS3(t), through(&g))
+	c := newCluster(t, 1, onS3(t))
 	n := c.nodes[0]
 	blocks, names := someBlocks(2, 1000)
 	c.must(n.Put(c.ctx, blocks))
-	g.Store(new(func(r *http.Request) bool {
-		return r.Method != http.MethodDelete || !strings.Contains(r.URL.Path, "/blocks/")
-	}))
-	if n.Sweep(c.ctx, func(h format.Hash) bool { return h != names[0] }, time.Now()) == nil {
-		t.Fatal("the sweep has left no copy in the trash")
-	}
-	g.Store(nil)
+	c.must(n.remote.PutBack(c.ctx, names[0], blocks[0], n.ID)) // which leaves a copy in the trash
 	n.SetPurged(func(h format.Hash) bool { return h == names[0] })
 	c.must(n.Erase(c.ctx, names[:1]))
 	c.must(n.Put(c.ctx, blocks))

@@ -199,7 +199,8 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	now := time.Now()
 	jump := now.Round(0).Sub(unusedSince.Round(0)) - now.Sub(unusedSince)
 	unusedSince = unusedSince.Add(jump.Truncate(time.Second) - s.timing.markError)
-	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Live: live, UnusedSince: unusedSince, Skew: skew}
+	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince, Skew: skew}
+	sweep.DeleteLife = s.timing.deleteLife
 	sweep.LocalTrash = &s.remote.trash
 	s.remote.trash.sweeping.Lock()
 	defer s.remote.trash.sweeping.Unlock()

@@ -63,7 +63,7 @@ func (s *Store) restoreTrash() {
 func (s *Store) putBack(b pack.Block) error {
 	err := s.recordFirst(s.ctx)
 	if err == nil {
-		err = s.remote.PutBack(s.ctx, b.Hash, b.Data)
+		err = s.remote.PutBack(s.ctx, b.Hash, b.Data, s.Self)
 	}
 	if err == nil || s.ctx.Err() != nil {
 		return err

@@ -1,25 +1,21 @@
 // Package bucket keeps blocks in an S3 bucket that all nodes share. It needs
 // only that a finished write or delete is seen by every later read and listing.
 //
-//	blocks/NAME.d/SERIAL  the block
-//	blocks/NAME           the same, from an earlier release
-//	trash/NAME/SERIAL     the block, while a sweep finds out whether it may go
-//	used/NAME/TIME        empty: somebody relied on the block at that time
-//	cleared/XX/TIME       empty: marks up to that time may be gone, for the names that start with XX
-//	probe/RANDOM          empty, for a moment: a node asks whether the others see it
-//	places/HASH           empty: a node has used this store, by certain settings
-//	history/FS/HEAD       empty: that file system keeps blocks here, and had come that far
-//
-// A store may carry out a delete twice, and at any later time. Two invariants make that harmless:
-//
-//  1. No key of a block is used twice.
-//  2. Whoever deletes a block's object has first seen or written a successor: a sound one with a greater serial.
-//     The last one goes only from the trash, once the block has been seen to have no other object, and after that no recent mark.
+//	blocks/NAME      the block
+//	used/NAME/TIME   empty: somebody relied on the block at that time
+//	trash/NAME/NODE-RANDOM  the block, while a delete by that node may be under way
+//	trash/NAME/spare-RANDOM the same, of a block that was used beside its tombstone
+//	deleted/NAME     empty, a tombstone: a delete was confirmed lately, and may yet be repeated
+//	cleared/XX/TIME  empty: marks up to that time may be gone, for the names that start with XX
+//	probe/RANDOM     empty, for a moment: a node asks whether the others see it
+//	places/HASH      empty: a node has used this store, by certain settings
+//	history/FS/HEAD  empty: that file system keeps blocks here, and had come that far
 package bucket
 
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -34,8 +30,10 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
@@ -132,6 +130,15 @@ func (b *Bucket) stat(ctx context.Context, key string) (info minio.ObjectInfo, e
 	return info, err
 }
 
+// statBlock is stat for which an object that has been emptied is missing, since no block is empty.
+func (b *Bucket) statBlock(ctx context.Context, key string) (minio.ObjectInfo, error) {
+	info, err := b.stat(ctx, key)
+	if err == nil && info.Size == 0 {
+		err = blockrpc.ErrMissing
+	}
+	return info, err
+}
+
 // list visits the keys that start with prefix, in order.
 func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.ObjectInfo) error) error {
 	const pageSize = 1000
@@ -156,16 +163,135 @@ func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.Objec
 	}
 }
 
-func (b *Bucket) listAll(ctx context.Context, prefix string) (objects []minio.ObjectInfo, err error) {
-	err = b.list(ctx, prefix, func(o minio.ObjectInfo) error {
-		objects = append(objects, o)
-		return nil
-	})
-	return objects, err
-}
-
 // mark records a use. It comes before the block is written or found, so a
 // sweep that deletes the block afterwards sees it and puts the block back.
 func (b *Bucket) mark(ctx context.Context, h format.Hash) error {
 	return b.write(ctx, b.key("used", fmt.Sprintf("%s/%d", h, time.Now().UnixNano())), nil, nil)
+}
+
+const entryField = "Entry"
+
+// Put stores a block, and with it which entry of the log brought it, or 0.
+func (b *Bucket) Put(ctx context.Context, h format.Hash, block []byte, entry uint64) error {
+	if err := b.mark(ctx, h); err != nil {
+		return err
+	}
+	var both errgroup.Group
+	both.Go(func() error {
+		return b.addSpare(ctx, h, func(spare string) error { return b.write(ctx, spare, block, nil) })
+	})
+	both.Go(func() error {
+		return b.write(ctx, b.key("blocks", h.String()), block, map[string]string{entryField: fmt.Sprint(entry)})
+	})
+	return both.Wait()
+}
+
+// CameFrom reports whether h is there, and was last put for an entry of the log.
+func (b *Bucket) CameFrom(ctx context.Context, h format.Hash, entry uint64) (bool, error) {
+	info, err := b.statBlock(ctx, b.key("blocks", h.String()))
+	return err == nil && info.UserMetadata[entryField] == fmt.Sprint(entry), unlessGone(err)
+}
+
+// Claim reports whether the bucket holds h, and if so counts as a use of it.
+func (b *Bucket) Claim(ctx context.Context, h format.Hash) (bool, error) {
+	key := b.key("blocks", h.String())
+	_, err := b.statBlock(ctx, key) // spares new blocks the mark
+	if err == nil {
+		err = b.mark(ctx, h)
+	}
+	if err == nil {
+		_, err = b.statBlock(ctx, key)
+	}
+	if err == nil {
+		err = b.addSpare(ctx, h, func(spare string) error { return b.copy(ctx, key, spare) })
+	}
+	if errors.Is(err, blockrpc.ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Get returns a block that matches h, or blockrpc.ErrMissing or blockrpc.ErrCorrupt.
+func (b *Bucket) Get(ctx context.Context, h format.Hash) (block []byte, err error) {
+	err = b.find(ctx, h, func(key string) (err error) {
+		block, err = b.read(ctx, key)
+		return err
+	})
+	if err == nil && format.BlockHash(block) != h {
+		err = blockrpc.ErrCorrupt
+	}
+	if err != nil {
+		return nil, err
+	}
+	return block, nil
+}
+
+// Has reports whether Get would find an object for h. It is no use of the block.
+func (b *Bucket) Has(ctx context.Context, h format.Hash) (bool, error) {
+	err := b.find(ctx, h, func(key string) error {
+		_, err := b.statBlock(ctx, key)
+		return err
+	})
+	return err == nil, unlessGone(err)
+}
+
+// Size returns that of the object that Get would read.
+func (b *Bucket) Size(ctx context.Context, h format.Hash) (size uint32, err error) {
+	err = b.find(ctx, h, func(key string) error {
+		info, err := b.statBlock(ctx, key)
+		size = uint32(min(info.Size, format.MaxBlock))
+		return err
+	})
+	return size, err
+}
+
+// find tries each key that a block may be under, for as long as it is missing there.
+func (b *Bucket) find(ctx context.Context, h format.Hash, try func(key string) error) error {
+	home := b.key("blocks", h.String())
+	if err := try(home); !errors.Is(err, blockrpc.ErrMissing) {
+		return err
+	}
+	// It may be in the trash by mistake, or on its way back from there.
+	var keys []string
+	err := b.list(ctx, b.key("trash", h.String()), func(o minio.ObjectInfo) error {
+		keys = append(keys, o.Key)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, key := range append(keys, home) {
+		if err = try(key); !errors.Is(err, blockrpc.ErrMissing) {
+			break
+		}
+	}
+	return err
+}
+
+// Blocks visits the name of every block.
+func (b *Bucket) Blocks(ctx context.Context, visit func(format.Hash)) error {
+	return b.list(ctx, b.key("blocks", ""), func(o minio.ObjectInfo) error {
+		if h, isBlock := blockOf(o); isBlock && o.Size > 0 {
+			visit(h)
+		}
+		return nil
+	})
+}
+
+func blockOf(o minio.ObjectInfo) (_ format.Hash, isBlock bool) {
+	h, err := hex.DecodeString(path.Base(o.Key))
+	if err != nil || len(h) != len(format.Hash{}) {
+		return format.Hash{}, false
+	}
+	return format.Hash(h), true
+}
+
+// listBlocks visits the blocks whose names start with part.
+func (b *Bucket) listBlocks(ctx context.Context, part string, visit func(format.Hash) error) error {
+	return b.list(ctx, b.key("blocks", part), func(o minio.ObjectInfo) error {
+		if h, isBlock := blockOf(o); isBlock {
+			return visit(h)
+		}
+		return nil
+	})
 }

@@ -14,15 +14,13 @@ import (
 
 // Erase deletes a block and its copies in the trash, with all their versions, whoever has used it.
 func (b *Bucket) Erase(ctx context.Context, h format.Hash) error {
-	// The folder comes last, since a sweep may move the block there.
-	for _, look := range []lookup{b.inTrash, b.underBareName, b.inFolder} {
-		objects, err := look(ctx, h)
-		if err == nil {
-			err = b.removeAll(ctx, objects)
-		}
-		if err != nil {
-			return err
-		}
+	// The trash goes first, or a sweep could restore the block from there.
+	err := b.list(ctx, b.key("trash", h.String()), func(o minio.ObjectInfo) error { return unlessGone(b.remove(ctx, o.Key)) })
+	if err != nil {
+		return err
+	}
+	if err := unlessGone(b.remove(ctx, b.key("blocks", h.String()))); err != nil {
+		return err
 	}
 	if has, err := b.hasVersions(ctx); !has {
 		return err

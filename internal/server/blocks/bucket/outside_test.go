@@ -76,7 +76,7 @@ func (t localTrash) Remove(_ context.Context, h format.Hash) error {
 func sweepAll(b *bucket.Bucket, trash localTrash) bucket.Sweep {
 	return bucket.Sweep{
 		Bucket: b, Live: func(format.Hash) bool { return false }, Freed: func(format.Hash) {},
-		UnusedSince: time.Now(), LocalTrash: trash,
+		UnusedSince: time.Now(), DeleteLife: time.Hour, LocalTrash: trash,
 	}
 }
 
@@ -86,7 +86,7 @@ func TestALateDeleteRemovesNoLiveBlock(t *testing.T) {
 	for _, isFull := range []bool{false, true} {
 		for _, status := range []int{http.StatusGatewayTimeout, http.StatusServiceUnavailable, 0} {
 			var heldBack atomic.Bool
-			store, b := behindRepeater(t, func(w http.ResponseWriter, r *http.Request) bool {
+			store, b := behind(t, func(w http.ResponseWriter, r *http.Request) bool {
 				if r.Method != http.MethodDelete || !strings.Contains(r.URL.Path, "/blocks/") || heldBack.Swap(true) {
 					return false
 				}
@@ -106,15 +106,18 @@ func TestALateDeleteRemovesNoLiveBlock(t *testing.T) {
 			must(t, sweepAll(b, trash).Run(ctx, h[0]))
 			store.SetQuota(0)
 			if trash.Has(h) {
-				must(t, b.PutBack(ctx, h, block))
+				must(t, b.PutBack(ctx, h, block, 0))
 			}
 			must(t, b.Put(ctx, h, block, 0))
-			store.repeatDeletes()
+			store.Delete("blocks/" + h.String())
 			if _, err := b.Get(ctx, h); err != nil {
 				t.Fatalf("after status %d, with a bucket that is full (%v): %v", status, isFull, err)
 			}
 
-			must(t, sweepNone(b).Run(ctx, h[0]))
+			dayLater := sweepAll(b, trash)
+			dayLater.Live = func(format.Hash) bool { return true }
+			dayLater.DeleteLife = 0
+			must(t, dayLater.Run(ctx, h[0]))
 			if blocks, left := store.Keys("blocks/"), store.Keys("trash/"); len(blocks) != 1 || len(left) > 0 {
 				t.Errorf("in the end the bucket has %q and %q", blocks, left)
 			}
@@ -250,16 +253,12 @@ func TestTemporaryKeysComeWithTheirToken(t *testing.T) {
 
 func TestABlockThatComesInChunksIsRead(t *testing.T) {
 	h, block := someBlock(100_000)
-	_, b := behind(t, func(w http.ResponseWriter, r *http.Request) bool {
-		if r.Method != http.MethodGet || !strings.Contains(r.URL.Path, "/blocks/") {
-			return false
-		}
+	_, b := behind(t, func(w http.ResponseWriter, _ *http.Request) bool {
 		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 		w.(http.Flusher).Flush()
 		w.Write(block)
 		return true
 	})
-	must(t, b.Put(t.Context(), h, block, 0))
 	_, err := b.Get(t.Context(), h)
 	must(t, err)
 }
