@@ -8,5 +8,6 @@ Found by an independent test of the operator's runbooks. All nodes were replaced
 
 **Fix.** A node that is drained, removed or moved sends its idle devices away. Each then asks for the amendments, and makes a read if they change the nodes. An idle device also asks every 30 to 60 s, which costs a handshake.
 It does not ask when a node merely hangs up, since a crash would send all its idle devices to the others at once.
+A later test restarted the nodes first, so that the device had no session, and replaced all three within that half minute. With no session it now asks after a second for each node, at least three and at most thirty, and up to twice that.
 
-**Tests.** `idle-mount-is-stranded-by-a-rolling-replacement`.
+**Tests.** `idle-mount-is-stranded-by-a-rolling-replacement`, and `idle-mount-is-stranded-if-its-node-restarted-before-the-replacement`, which was seen to fail without its fix.

@@ -19,9 +19,10 @@ import (
 // A device learns the policy from replies to its own requests. So that it does not lose its cluster, it also asks
 // when calls for blocks keep failing, when a node that is leaving sends it away, and now and then while it is idle.
 const (
-	// askForNodesAfter is the least time between two questions of an idle device. The most is twice that.
-	askForNodesAfter = 30 * time.Second
-	askForNodesLimit = 10 * time.Second
+	// askForNodesAfter is the least time between two questions of an idle device that has a session. The most is about twice that.
+	askForNodesAfter   = 30 * time.Second
+	askForNodesLimit   = 10 * time.Second
+	lookAtSessionEvery = 3 * time.Second
 )
 
 // ReviewPolicy brings the policy up to date, if the servers answer soon. It fails only if they will serve this device no more.
@@ -37,12 +38,18 @@ func (d *core) ReviewPolicy(ctx context.Context) error {
 
 // followNodes runs until the device is closed.
 func (se *session) followNodes() {
-	for sleep(se.ctx, askForNodesAfter+rand.N(askForNodesAfter)) {
+	for asked := time.Now(); sleep(se.ctx, lookAtSessionEvery); {
 		se.mu.Lock()
-		isIdle := !se.outstanding() && time.Since(se.lastAnswered) >= askForNodesAfter
+		pause := askForNodesAfter
+		if se.conn == nil { // No node can send it away, and few nodes are soon replaced.
+			pause = min(pause, time.Duration(max(len(se.nodes()), 3))*time.Second)
+		}
+		isIdle := !se.outstanding() && time.Since(se.lastAnswered) >= pause
 		se.mu.Unlock()
-		if isIdle {
+		if isIdle && time.Since(asked) >= pause {
+			sleep(se.ctx, rand.N(pause))
 			se.learnOfNewNodes()
+			asked = time.Now()
 		}
 	}
 }

@@ -150,6 +150,7 @@ type Pong struct {
 	Free       uint64 // bytes on its disk
 	CutOff     bool   // it takes no part in the log
 	StartedOld bool   // its disk had gone back when it started, and has not been refilled
+	Filled     bool   // it has been sent its share since its disk was last blank
 }
 
 func (p *Pong) Code(c *codec.Coder) {
@@ -158,6 +159,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Free)
 	c.Bool(&p.CutOff)
 	c.Bool(&p.StartedOld)
+	c.Bool(&p.Filled)
 }
 
 // A Refill asks a node to send the caller all the blocks that the caller owns and lacks.

@@ -40,6 +40,7 @@ type testNode struct {
 	fs        vfs.FS
 	dir       string
 	ranBefore bool
+	added     bool
 	serving   atomic.Pointer[Store]
 	cutOff    func() bool
 	catchUp   func() error
@@ -104,7 +105,7 @@ func (c *cluster) add() *testNode {
 
 func (c *cluster) start(n *testNode) {
 	var err error
-	n.Store, err = open(Config{Dir: n.dir, Self: n.ID, RanBefore: n.ranBefore, Endpoint: n.endpoint, S3: c.s3, CutOff: n.cutOff, CatchUp: n.catchUp, Voters: c.voters, IndexMemory: c.indexMemory}, n.fs, c.timing)
+	n.Store, err = open(Config{Dir: n.dir, Self: n.ID, RanBefore: n.ranBefore, Added: n.added, Endpoint: n.endpoint, S3: c.s3, CutOff: n.cutOff, CatchUp: n.catchUp, Voters: c.voters, IndexMemory: c.indexMemory}, n.fs, c.timing)
 	c.must(err)
 	n.serving.Store(n.Store)
 	c.announce()

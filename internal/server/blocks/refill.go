@@ -27,6 +27,7 @@ type refilling struct {
 	over     bool
 	emptied  bool // the node has lost its disk or has drained, and no refill has been over since
 
+	blank       atomic.Bool // it is emptied, or new and has had no refill
 	startedOld  atomic.Bool // see NoteWentBack
 	allWentBack bool        // so did all the nodes that had answered at some time
 }
@@ -52,24 +53,39 @@ func (s *Store) isOlderThanPeers() bool {
 	return false
 }
 
+// isFilledOnlyByBlankNodes reports whether the silent nodes may be all that a new node's cluster had before. The mutex of s.refilling is held.
+func (s *Store) isFilledOnlyByBlankNodes() bool {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	for id := range s.refilling.answered {
+		if h := s.watcher.peers[id]; h != nil && h.filled {
+			return false
+		}
+	}
+	return s.refilling.blank.Load()
+}
+
 // emptiedPath names a file that exists for as long as refilling.emptied holds.
 func (c Config) emptiedPath() string { return c.Dir + ".emptied" }
 
-// noteIfEmptied must come before the folder is made. Making that also makes the note durable.
-func noteIfEmptied(fs vfs.FS, c Config) (emptied bool, err error) {
-	_, err = fs.Stat(c.Dir)
-	if !c.RanBefore || !errors.Is(err, os.ErrNotExist) {
-		_, err = fs.Stat(c.emptiedPath())
+// newPath names a file that exists until the first refill of a node that was added is over.
+func (c Config) newPath() string { return c.Dir + ".new" }
+
+// noteIfBlank makes a note, if that is due and dir does not exist, and reports whether there is one. Making dir then makes it durable.
+func noteIfBlank(fs vfs.FS, dir, note string, isDue bool) (noted bool, err error) {
+	_, err = fs.Stat(dir)
+	if !isDue || !errors.Is(err, os.ErrNotExist) {
+		_, err = fs.Stat(note)
 		return !errors.Is(err, os.ErrNotExist), nil
 	}
-	if err := fs.MkdirAll(fs.PathDir(c.Dir), 0o700); err != nil {
+	if err := fs.MkdirAll(fs.PathDir(dir), 0o700); err != nil {
 		return false, err
 	}
-	return true, noteEmptied(fs, c)
+	return true, makeNote(fs, note)
 }
 
-func noteEmptied(fs vfs.FS, c Config) error {
-	note, err := fs.Create(c.emptiedPath(), vfs.WriteCategoryUnspecified)
+func makeNote(fs vfs.FS, path string) error {
+	note, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -100,7 +116,8 @@ func (s *Store) refillAfterDraining() {
 	defer r.mu.Unlock()
 	r.restart(s.Self, s.members.Load().digest)
 	r.emptied = true
-	if err := cmp.Or(noteEmptied(s.fs, s.Config), syncDir(s.fs, s.fs.PathDir(s.Dir))); err != nil {
+	r.blank.Store(true)
+	if err := cmp.Or(makeNote(s.fs, s.emptiedPath()), syncDir(s.fs, s.fs.PathDir(s.Dir))); err != nil {
 		s.Logger.Warn("cannot record that this node lacks its blocks", "error", err)
 	}
 }
@@ -151,9 +168,10 @@ func (s *Store) endRefill() {
 	if r.over {
 		r.startedOld.Store(false)
 	}
-	if r.over && r.emptied {
+	if r.over && r.blank.Swap(false) {
 		r.emptied = false
 		s.fs.Remove(s.emptiedPath()) // if it stays, the next start is only more careful
+		s.fs.Remove(s.newPath())
 	}
 }
 
@@ -199,7 +217,7 @@ func (s *Store) isRefilling() bool {
 		}
 		awaited = awaited.with(&n)
 	}
-	if awaited.nodes > 0 && s.isOlderThanPeers() {
+	if awaited.nodes > 0 && (s.isOlderThanPeers() || s.isFilledOnlyByBlankNodes()) {
 		return true
 	}
 	return awaited.nodes > 1 && !v.isInOneZone(awaited)

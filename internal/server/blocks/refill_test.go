@@ -53,6 +53,32 @@ func TestARefillDoesWithoutOneSilentNodeButNotTwo(t *testing.T) {
 
 // A save is acknowledged at two copies, so the silent node may have the only other one. An
 // operator who is told that the first disk is refilled may go on to empty the second.
+func TestNewNodesAreNotRefilledWhileTheOnlyOldOneIsSilent(t *testing.T) {
+	c := newCluster(t, 3)
+	old, added := c.nodes[0], c.nodes[1:]
+	c.cutPower(c.nodes...)
+	for _, n := range added {
+		n.added = true
+		n.fs = vfs.NewCrashableMem()
+	}
+	for _, when := range []string{"at first", "after a power cut"} {
+		c.start(added[0])
+		c.start(added[1])
+		c.eventually("the new nodes have done what they can", func() bool {
+			added[0].refilling.mu.Lock()
+			defer added[0].refilling.mu.Unlock()
+			return len(added[0].refilling.answered) == 1 && added[0].silent(&old.Node)
+		})
+		if !added[0].Stats().Refilling {
+			t.Fatalf("%s a node that has got nothing is said to be refilled", when)
+		}
+		c.cutPower(added...)
+	}
+	c.start(old)
+	c.start(added[0])
+	c.refilled(added[0])
+}
+
 func TestAnEmptiedDiskIsNotRefilledWhileASilentNodeMayHaveItsBlocks(t *testing.T) {
 	c := newCluster(t, 5)
 	emptied := c.nodes[0]

@@ -142,7 +142,7 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 		mine := s.space()
 		return &blockrpc.Pong{
 			Generation: s.generation.Load(), Full: mine.full, Free: mine.free,
-			CutOff: s.CutOff != nil && s.CutOff(), StartedOld: s.refilling.startedOld.Load(),
+			CutOff: s.CutOff != nil && s.CutOff(), StartedOld: s.refilling.startedOld.Load(), Filled: !s.refilling.blank.Load(),
 		}, nil
 	case blockrpc.KindRefill:
 		var refill blockrpc.Refill

@@ -5,6 +5,7 @@ package blocks
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type Config struct {
 	S3       *S3Config // nil keeps the blocks on the nodes' disks
 	// RanBefore says that the node may have held blocks, even if Dir does not exist.
 	RanBefore bool
+	// Added says that the file system is older than the node.
+	Added bool
 	// CutOff, unless nil, reports whether the node is out of touch with the
 	// majority. That could not find the blocks, so then it takes no uploads.
 	CutOff func() bool
@@ -134,8 +137,9 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 			return nil, err
 		}
 	}
-	emptied, err := noteIfEmptied(fs, c)
-	if err != nil {
+	emptied, emptiedErr := noteIfBlank(fs, c.Dir, c.emptiedPath(), c.RanBefore)
+	isNew, err := noteIfBlank(fs, c.Dir, c.newPath(), c.Added)
+	if err := cmp.Or(emptiedErr, err); err != nil {
 		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
 	}
 	disk, err := pack.Open(fs, c.Dir)
@@ -165,6 +169,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	})
 	s.members.Store(newMembership(nil, c.Self))
 	s.generation.Store(rand.Uint64())
+	s.refilling.blank.Store(emptied || isNew)
 	s.fetcher = blockrpc.NewClient(c.Endpoint, s.Members)
 	s.fetcher.Self = &s.Self
 	s.fetcher.OnBad = func(id format.NodeID, h format.Hash) {

@@ -41,11 +41,11 @@ type watcher struct {
 }
 
 type health struct {
-	seen                  time.Time
-	generation            uint64
-	pinging, silent, dead bool
-	cutOff, startedOld    bool // see blockrpc.Pong
-	nameless              bool // the log has said that DNS gives no address for it
+	seen                       time.Time
+	generation                 uint64
+	pinging, silent, dead      bool
+	cutOff, startedOld, filled bool // see blockrpc.Pong
+	nameless                   bool // the log has said that DNS gives no address for it
 	space
 }
 
@@ -86,7 +86,7 @@ func (s *Store) ping(n *format.Node, h *health) {
 		if h.silent {
 			s.endRest()
 		}
-		*h = health{seen: time.Now(), generation: pong.Generation, cutOff: pong.CutOff, startedOld: pong.StartedOld, space: space{pong.Free, pong.Full}}
+		*h = health{seen: time.Now(), generation: pong.Generation, cutOff: pong.CutOff, startedOld: pong.StartedOld, filled: pong.Filled, space: space{pong.Free, pong.Full}}
 	} else if h.silent = true; !h.dead && time.Since(h.seen) > s.timing.dead {
 		h.dead = true
 		s.Logger.Warn("a node stays silent: copying its blocks elsewhere", "node", n.ID, "error", err)
@@ -121,6 +121,14 @@ func (s *Store) silent(n *format.Node) bool {
 	defer s.watcher.mu.Unlock()
 	h := s.watcher.peers[n.ID]
 	return h != nil && h.silent
+}
+
+// IsCutOff reports whether a node answers, and says that it takes no part in the log.
+func (s *Store) IsCutOff(id format.NodeID) bool {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	h := s.watcher.peers[id]
+	return h != nil && h.cutOff && !h.silent
 }
 
 func (s *Store) generationOf(n *format.Node) uint64 {

@@ -148,6 +148,7 @@ func Start(c Config) (_ *Node, err error) {
 	n.blocks, err = blocks.Open(blocks.Config{
 		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
 		RanBefore:      !n.membership.firstRun || n.membership.mayHaveRun(),
+		Added:          int(n.self) >= len(n.genesis.Amendment.Nodes),
 		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
 		IndexMemory:    c.TreeMemory / heap.TreePerIndex,
 		History:        history{n},

@@ -90,7 +90,7 @@ func (n *Node) openReplica() (*replica, error) {
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
 		LastVoters: n.membership.lastVoters(), CommittedVoters: n.membership.committedVoters(n.cluster.ID), MayHaveRun: n.membership.mayHaveRun(),
-		MayBeACopy: n.membership.mayBeACopy, MustHear: n.membership.mustHear(), AwaitsIntroductions: true, IsLeftBehind: n.hasLeftBehind,
+		MayBeACopy: n.membership.mayBeACopy, MustHear: n.membership.mustHear(), AwaitsIntroductions: true, IsLeftBehind: n.hasLeftBehind, IsCutOff: n.blocks.IsCutOff,
 		SaveVoters: func(last []format.NodeID, committed raftlog.CommittedVoters) error {
 			return n.membership.saveVotersOf(n.cluster.ID, last, committed)
 		},

@@ -93,6 +93,8 @@ type Config struct {
 	MustHear []format.NodeID
 	// IsLeftBehind, if set, reports whether a node runs on data from before this log was seeded. It must not wait or call the Log.
 	IsLeftBehind func(format.NodeID) bool
+	// IsCutOff is the same for a node that runs, and has no leader.
+	IsCutOff func(format.NodeID) bool
 	// AwaitsIntroductions has a survey give such nodes time to call: see Status.Surveyed.
 	AwaitsIntroductions bool
 	// SaveVoters is called when the voters change, before the change is written to Dir, and again once it is committed.

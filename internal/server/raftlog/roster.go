@@ -33,12 +33,16 @@ func (l *Log) newRoster() *Roster {
 
 // tellSilentPeers is called at every tick. A silent peer may be calling an address that this node has left.
 func (l *Log) tellSilentPeers() {
-	if l.ticks%staleTicks != 0 || l.given.Policy == 0 || l.leader.known && !l.leading() {
+	if l.ticks%staleTicks != 0 || l.given.Policy == 0 {
 		return
 	}
 	roster := l.newRoster()
+	// Followers hardly talk to each other, so they need another sign. The peer may not know the leader.
+	mayNeedIt := func(id format.NodeID) bool {
+		return !l.leader.known || l.leading() || l.cfg.IsCutOff != nil && l.cfg.IsCutOff(id)
+	}
 	for _, n := range l.members {
-		if p := l.peers[n.ID]; l.isPeer(n) && l.ticks-max(p.heard, p.reported) >= staleTicks {
+		if p := l.peers[n.ID]; l.isPeer(n) && l.ticks-max(p.heard, p.reported) >= staleTicks && mayNeedIt(n.ID) {
 			l.send(n.ID, message{roster: roster})
 		}
 	}
