@@ -35,6 +35,36 @@ func TestSnapshotsAndSweepsOutlastAllOfColdHistory(t *testing.T) {
 	})
 }
 
+func TestSnapshotsOfColdStatesOutlastAllOfColdHistory(t *testing.T) {
+	seeds(t, 8, func(w *wanderer) {
+		w.Options.HasRoomForSpares = func() bool { return true }
+		c := newCooler(w)
+		for range 12 {
+			c.work(false)
+			c.coolAll()
+			c.snapshot(c.rand.Uint32N(uint32(min(len(c.Tip().State.Policy.Snapshots), 5))+1), 1+c.rand.Uint64N(c.Size()))
+		}
+		c.work(false)
+		c.limit(ledger.Limits{Horizon: c.Size()})
+		c.sweep()
+		c.checkAnswers()
+
+		twin := c.Fork(c.Size())
+		defer twin.Close()
+		clear(c.blockStore.blocks)
+		c.Restart()
+		c.checkSnapshots(twin)
+
+		for id := range c.Tip().State.Policy.Snapshots {
+			c.snapshot(uint32(id), 0)
+		}
+		c.work(false)
+		if c.prune(); c.Spares() > 0 {
+			c.t.Errorf("%d spares outlast their snapshots", c.Spares())
+		}
+	})
+}
+
 func (c *cooler) checkSnapshots(twin *fx.Server) {
 	c.prune()
 	live := c.live()
@@ -65,5 +95,27 @@ func TestLostHistoryDoesNotStopSweeps(t *testing.T) {
 		openbug.Shown(t, "a sweep gives up: %v", err)
 	} else if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// Cold history is lost during a sweep, and then a pack with it turns up.
+func TestASweepSparesTheFilesThatOnlyLostHistoryNames(t *testing.T) {
+	c := newCooler(newWanderer(t, 0))
+	c.update(c.write("a"))
+	kept := c.Size()
+	c.update(c.write("a"))
+	c.coolAll()
+	pack := maps.Clone(c.blockStore.blocks)
+	clear(c.blockStore.blocks)
+	live := map[format.Hash]bool{}
+	err := c.Contents(0, unpaced, func(h format.Hash, _ uint8) error {
+		live[h] = true
+		return nil
+	})
+	maps.Copy(c.blockStore.blocks, pack)
+	for h := range c.files(kept) {
+		if !live[h] && !errors.Is(err, ledger.ErrLost) {
+			t.Fatalf("a sweep would have freed a version that is kept: %v", err)
+		}
 	}
 }
