@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
@@ -45,7 +48,26 @@ type places struct {
 
 func (s *Store) presentPlace() place { return place{s.S3.Bucket, s.S3.Prefix, s.S3.Endpoint, s.Self} }
 
-func (s *Store) placesDir() string { return s.fs.PathJoin(s.Dir, "places") }
+const placesFolder = "places"
+
+func (s *Store) placesDir() string { return s.fs.PathJoin(s.Dir, placesFolder) }
+
+// checkNoPlaceWasUsed is for a node without S3, which would take the blocks there for lost.
+func checkNoPlaceWasUsed(fs vfs.FS, dir string) error {
+	folder := fs.PathJoin(dir, placesFolder)
+	if _, err := fs.Stat(folder); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	records, err := pack.Open(fs, folder)
+	if err != nil {
+		return err
+	}
+	defer records.Close()
+	for range records.All() {
+		return fmt.Errorf("this node has kept blocks in S3, but now has no [s3]: put those settings back; if the store is lost for good, delete %s", folder)
+	}
+	return nil
+}
 
 func (s *Store) loadPlaces() (_ *places, err error) {
 	records, err := pack.Open(s.fs, s.placesDir())

@@ -136,6 +136,8 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		if b, err = bucket.New(c.S3.Config); err != nil {
 			return nil, err
 		}
+	} else if err := checkNoPlaceWasUsed(fs, c.Dir); err != nil {
+		return nil, err
 	}
 	emptied, emptiedErr := noteIfBlank(fs, c.Dir, c.emptiedPath(), c.RanBefore)
 	isNew, err := noteIfBlank(fs, c.Dir, c.newPath(), c.Added)
