@@ -81,10 +81,9 @@ type node struct {
 	extended   bool // it has, whether or not a program has seen that
 	watched    bool // see watchEnd
 	lastCall   callState
-	lastPart   part // of that call
+	lastCaller uint32 // its thread
 
 	pages       pageState
-	passedEnd   passedEnd
 	kernelSize  sizeBounds
 	shrinkage   shrinkage
 	failedWrite failedWrite // the last, until the file is next changed
