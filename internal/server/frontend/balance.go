@@ -81,7 +81,12 @@ func (f *Frontend) ReceiveLoad(l LoadMsg) {
 }
 
 func (f *Frontend) balance(status LogStatus, now time.Time) {
-	nodes := len(f.tip.State.Policy.Nodes)
+	nodes := 0
+	for _, n := range f.tip.State.Policy.Nodes {
+		if n.State == format.NodeActive {
+			nodes++
+		}
+	}
 	spared := status.Leader && nodes >= spareLeaderFrom || status.Voter && nodes >= spareVotersFrom
 	if status.Ready && spared {
 		f.redirectAny(now)
