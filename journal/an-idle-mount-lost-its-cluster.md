@@ -10,4 +10,4 @@ Found by an independent test of the operator's runbooks. All nodes were replaced
 It does not ask when a node merely hangs up, since a crash would send all its idle devices to the others at once.
 A later test restarted the nodes first, so that the device had no session, and replaced all three within that half minute. With no session it now asks after a second for each node, at least three and at most thirty, and up to twice that.
 
-**Tests.** `idle-mount-is-stranded-by-a-rolling-replacement`, and `idle-mount-is-stranded-if-its-node-restarted-before-the-replacement`, which was seen to fail without its fix.
+**Tests.** `idle-mount-is-stranded-by-a-rolling-replacement`, and `idle-mount-is-stranded-if-its-node-restarted-before-the-replacement`, which failed in four runs of eight without its fix.
