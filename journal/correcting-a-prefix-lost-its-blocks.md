@@ -8,6 +8,7 @@ Found by an independent test of S3. The first node to get S3 had a mistyped pref
 
 **Fix.** Before its first upload it records its endpoint, bucket and prefix in `data/blocks/places`, and it looks in the former ones for a block that is nowhere else. A count puts that back. Refusing to start would also have refused a bucket that was moved on purpose.
 Neither a sweep nor a purge reaches a former place, so the manual asks the operator to delete that.
+It first said to do so once nothing is lost. An independent test so lost a large file: the count that copies an index calls it short, and only the next looks below it.
 
 At first no former endpoint was contacted, and a former place's error passed for a missing block, which a reader took for tampering. That is now an error. So that it does not last for ever:
 

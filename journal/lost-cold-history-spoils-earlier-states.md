@@ -27,7 +27,9 @@ Detaching those directories first should remove that cause, and was not tried. A
 `Backfill` uses that code too, but only at sizes inside a span that it has leapt over, which never were checkpoints of that ledger.
 
 **Fix: the other snapshots** (`ledger/spareblocks.go`). For a snapshot with no copy, each pruning ends by storing in the ledger the very blocks that it rests on, and deleting those that none needs. They are checked against their names, and touch no layer.
-So every node then holds the chain's `Net` tables since that snapshot, which have one record for each changed entry in each link, and fetches each new one. That was not measured. A block is at risk as before until the next pruning, and on a disk that is nearly full.
+So every node then holds the chain's `Net` tables since that snapshot, which have one record for each changed entry in each link, and fetches each new one. That was not measured.
+**Open:** a block is at risk as before until the next pruning, and on a disk that is nearly full (`TestASnapshotOutlastsARunThatIsLostBeforeItHasSpares`). After a merge in a quiet cluster that can be a whole round.
+The first test below met that gap in 4 runs of 30, and now waits for the pruning. Taking the spares before a link joins the chain would close it, and was not tried.
 `TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks` and `TestSnapshotsOfColdStatesOutlastAllOfColdHistory` fail without the spares.
 
 **Fix: `purge`.** Its search goes on past lost history. It cannot then know that no other file had a version first, so it erases only with `--erase-shared`. It cannot know that it found all, so it exits with 1.

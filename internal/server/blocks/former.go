@@ -91,7 +91,7 @@ func (s *Store) loadPlaces() (_ *places, err error) {
 		if err != nil {
 			return nil, err
 		}
-		s.Logger.Warn("this node has used another endpoint, bucket or prefix, and may still read from there; once 'cluster lost' finds no block lost, stop the node and delete the folder",
+		s.Logger.Warn("this node has used another endpoint, bucket or prefix, and may still read from there; once 'cluster lost' finds no block short of copies and none lost, stop the node and delete the folder",
 			"endpoint", p.Endpoint, "bucket", p.Bucket, "prefix", p.Prefix, "folder", s.placesDir())
 		used.former = append(used.former, formerPlace{p, b})
 	}

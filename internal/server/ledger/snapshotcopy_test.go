@@ -119,3 +119,28 @@ func TestASweepSparesTheFilesThatOnlyLostHistoryNames(t *testing.T) {
 		}
 	}
 }
+
+// See journal/lost-cold-history-spoils-earlier-states.md.
+func TestASnapshotOutlastsARunThatIsLostBeforeItHasSpares(t *testing.T) {
+	openbug.Expect(t)
+	w := newWanderer(t, 0)
+	w.Options.HasRoomForSpares = func() bool { return true }
+	c := newCooler(w)
+	c.update(c.write("a"))
+	size := c.Size()
+	c.update(c.write("a"))
+	c.coolAll()
+	c.snapshot(0, size)
+	c.coolAll()
+	c.update(c.write("a"))
+	fx.Must(0, c.Checkpoint(unpaced))
+	c.cool(c.Size())
+	fx.Must(0, c.Checkpoint(unpaced))
+	clear(c.blockStore.blocks)
+	c.Restart()
+	if _, err := c.View(size); errors.Is(err, ledger.ErrLost) {
+		openbug.Shown(t, "the snapshot gives: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+}
