@@ -42,4 +42,21 @@ The same, with 64c7125 in place of dd3982f. Its third run waited for the host's 
 All ranges overlap. With S3, a small block now costs three `HEAD` requests beside its two writes: one for a tombstone, and one by each other owner before it drops its copy.
 `TestOneOwnerUploadsEachSmallBlock` and `TestAReplayUploadsNothingAgainAndHoldsUpNothing` therefore count those apart, and keep their limits on all other requests.
 
+## With the fixes after 939509c
+
+The same, with ca48e48. The first pair waited for the host's CPUs.
+
+| | c5aac43 | ca48e48 |
+| --- | --- | --- |
+| read, median (ms) | 4.44, 3.83, 3.64, 3.71 | 4.05, 3.84, 3.67, 3.92 |
+| read, p99 | 9.83, 7.53, 7.32, 7.35 | 8.46, 7.66, 7.37, 7.86 |
+| save, median | 8.89, 7.75, 6.92, 7.21 | 7.98, 7.43, 7.00, 7.63 |
+| save, p99 | 16.0, 13.4, 11.8, 12.0 | 14.0, 12.8, 11.8, 13.4 |
+| mount, write (s) | 12.1, 10.5, 11.3, 11.2 | 13.6, 11.0, 10.7, 12.5 |
+| mount, read | 0.99, 0.94, 0.98, 1.04 | 1.16, 1.03, 1.05, 1.16 |
+| `--writeback --stale 1s`, write | 2.89, 2.39, 2.74, 3.10 | 3.07, 2.52, 2.99, 2.71 |
+| `--writeback --stale 1s`, read | 1.03, 0.98, 0.99, 1.16 | 1.17, 0.98, 1.08, 1.10 |
+
+All ranges overlap, but the default mount read more slowly in every pair, by 8 to 17%. With S3, listings have since [taken the place of the `HEAD`s](a-repeated-delete-removes-a-live-block.md).
+
 **Not measured:** `--stale` from afar where a writer keeps it from a lease. Each file then costs a round trip that it did not before, which is likely the largest cost of all.
