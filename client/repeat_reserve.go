@@ -40,9 +40,14 @@ func (r *resaver) findReserves(ctx context.Context, list []CutOff, earlier map[c
 		return fail("read", "quotas", err)
 	}
 	isFilled := map[string]bool{}
+	movesTo := map[string]string{}
 	for i := range slices.Backward(list) {
 		x := &list[i]
 		isDone := earlier[x.key()].done
+		x.fills = cmp.Or(movesTo[x.target()], x.target())
+		if x.Op == "rename" {
+			movesTo[x.Path] = x.To
+		}
 		if x.Op != "remove" && x.Op != "setattr" && !isDone {
 			isFilled[x.target()] = true
 		}
@@ -83,7 +88,7 @@ func (r *resaver) checkReserve(ctx context.Context, x *CutOff, freed Usage, chan
 		}
 	}
 	step := reserve{x.target(): {growth.Bytes - freed.Bytes, growth.Files - freed.Files}}
-	released := reserve{x.target(): r.reserve[x.target()]}
+	released := reserve{x.target(): r.reserve[x.target()], x.fills: r.reserve[x.fills]}
 	for _, dir := range slices.Compact([]string{path.Dir(x.Path), path.Dir(x.target())}) {
 		quotas, err := r.QuotasAt(ctx, dir)
 		lacksRoom := func(q Quota) bool {

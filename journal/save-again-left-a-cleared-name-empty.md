@@ -9,6 +9,7 @@ Date: 2027-01-09. Status: open for a rename under a full quota.
 **Fix.** When a change is left whose target the recovery has cleared, that gets a copy of what the chosen head had there. Undoing the first half would not do, since other changes may rest on it. The copy parts hard links.
 
 **Under a full quota** that copy was refused too, as with seed 11501 of the recorder. So from the removal of a name to the step that fills it, the room for the copy is reserved, and a change that might use it is left.
+The successor may use it under a temporary name too (`save-again-refuses-to-replace-a-file-that-was-removed-to-make-room`, which the first version failed).
 That costs a read for each change meanwhile. Under a tight quota it also leaves some sequences that would have fitted, such as a removal, a large write elsewhere, and a small successor.
 The servers know nothing of the reserve, so a colleague who fills the quota in those moments can still take it. The change then stays in the list, and the old version in the history.
 
