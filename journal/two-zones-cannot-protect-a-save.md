@@ -11,7 +11,7 @@ Waiting for the other only while it answers protects no save that is made during
 `cluster status` and the commands say that it takes three zones.
 
 **Fix, for two nodes in each zone.** There every majority has both. A block now needs a copy in each, and a dead fourth voter keeps its vote.
-The cost: that cluster stops if a second node fails later, which three voters rode out.
+The cost: that cluster stops if a second node fails later, which three voters rode out. It also waits for the dead node once the other three have all been stopped, as four of five voters do.
 An independent test showed that it holds only once the fourth node has got its vote. Until then there are three voters, as above. Refusing saves meanwhile would stop a working cluster for a node that was merely added.
 
 **Tests.** `two-zones-of-two-nodes-confirm-only-what-both-hold`, which was seen to fail without the fix. `five-nodes-in-two-zones-ride-out-any-two` fails with the attempt. `two-zones-confirm-a-save-that-only-one-holds` is expected to fail.
