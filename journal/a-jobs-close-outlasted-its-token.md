@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Cost.** As after an alarm, such a save may have applied. The job cannot repeat it, since its token has ended. Nodes that answer an ended job about its pending updates were not built.
 
-**Test.** `a-jobs-close-hangs-if-its-token-expires-during-the-save`.
+**Test.** `a-jobs-close-hangs-if-its-token-expires-during-the-save`, which failed without the fix.

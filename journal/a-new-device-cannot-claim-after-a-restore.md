@@ -17,4 +17,4 @@ At first the claim's own amendment revoked them. An independent test showed that
 An invitation promises that it will not. To take them away again, as `resume` does, needs the lost amendments, which can be megabytes, and the inviter cannot know where the backup ends.
 Her own device has them, and the same root key puts it in office (`TestAUserWithARootKeyResumesWhenNoAdministratorIsLeft`). The error says so.
 
-**Tests.** `new-device-cannot-claim-office-after-a-restore`, `claim-after-a-restore-fails-if-a-revoked-device-wrote-in-a-protected-directory`, and `client/fallback_test.go`.
+**Tests.** `new-device-cannot-claim-office-after-a-restore`, `claim-after-a-restore-fails-if-a-revoked-device-wrote-in-a-protected-directory`, and `client/fallback_test.go`. The second, and the claims that must succeed in the third, failed without their fixes.

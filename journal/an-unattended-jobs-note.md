@@ -58,5 +58,5 @@ These were weighed, and not built:
 **A note that leaves out its window** is fixed at any distance, since there she does hold the pin. Her answer has the window with only those pages of the pins' tree that lead to the other's head and receipt,
 and their siblings: about 20 KB for each. They prove the pin or its absence. Pages that are left out prove nothing, so she cannot raise a false alarm, and such a note is never "consistent".
 
-**Tests.** `an-unattended-jobs-note-does-not-prove-its-fork`, `a-copied-homes-note-does-not-prove-its-fork`, `TestANoteWithNoWindowShowsAForkBeyondItsTrail`, `TestAnExcerptAboutOtherPinsProvesNothing`, and `trail_test.go` in `verify` and `device`.
+**Tests.** `an-unattended-jobs-note-does-not-prove-its-fork`, `a-copied-homes-note-does-not-prove-its-fork`, `TestANoteWithNoWindowShowsAForkBeyondItsTrail` (which failed without the pages), `TestAnExcerptAboutOtherPinsProvesNothing`, and `trail_test.go` in `verify` and `device`.
 Expected to fail: `TestServersCannotHideAJobsForkBehindEmptyEpochs`, `TestAnHonestNoteIsConsistentBeyondTheTrail`.

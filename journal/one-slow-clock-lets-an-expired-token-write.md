@@ -15,4 +15,4 @@ So a clock that was wrong before a node fell silent is still outvoted, whether i
 or if it jumps, or its peer restarts, while the third node is down. A node that has heard nobody since it started has only its own clock, and can order no read or save.
 
 **Tests.** `TestANodeOfThreeFindsTheDateBesideOneWrongClock`, `TestANodeWithASlowClockEndsATokenWithTheOthers` and `TestASlowClockProlongsNoTokenWhileANodeIsDown`.
-The last moves a clock by two hours in no time, so like its twin it now waits until the nodes have swapped dates.
+The last moves a clock by two hours in no time, so like its twin it now waits until the nodes have swapped dates. Without the fix it waited in vain.
