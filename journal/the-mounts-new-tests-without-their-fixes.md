@@ -26,3 +26,4 @@ Three small fixes had come with no test. Each has one now, which failed without 
 
 `TestContentsAgainstAModel` skipped reads of its table beside an unsaved edit. Each read must now be one saved version, with at most that machine's edits and a larger size on top. The test failed when such reads had four bytes cleared.
 It still lets that version be old, which is [an open bug](unsaved-rewrite-hides-anothers-append.md).
+At fefaaa4e it held for the 1,000 seeds from 30000.
