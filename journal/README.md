@@ -582,56 +582,57 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 
 - [A heap that seemed to grow with the number of jobs](a-heap-that-seemed-to-grow-with-jobs.md)
 - [One list of promises](one-list-of-promises.md)
+- [The recorders' rule of patience contradicts the promise on rewrites](patience-contradicts-the-promise-on-rewrites.md)
 - [A review of the tests that changed after 764f3a3, and of open bugs](reviewing-the-tests-that-changed-after-764f3a3.md)
 - [A review of changed tests, and of bugs said to have no fix](reviewing-the-tests-that-changed-after-c5aac43.md)
+- [The mount's new tests, without their fixes](the-mounts-new-tests-without-their-fixes.md)
+- [Two leads on nodes that were no bugs](two-leads-on-nodes-that-were-no-bugs.md)
 - [What the fixes after c5aac43 cost](what-the-fixes-after-c5aac43-cost.md)
 
 ### Bugs that are open, wholly or in part
 
-- [Servers and two users can backdate a horizon for a device that has done no recent work](a-backdated-horizon.md)
 - [A failed attempt to add a reader left his key in use](a-failed-attempt-left-a-key-in-use.md)
 - [A holder's own mapped write was dropped as late](a-holders-mapped-write-was-dropped-as-late.md)
 - [A lost lock dropped a bystander's writes](a-lost-lock-drops-a-bystanders-writes.md)
-- [A new device cannot claim office after a restore](a-new-device-cannot-claim-after-a-restore.md)
+- [A node cannot trust the successors of all its peers](a-node-cannot-trust-the-successors-of-all-its-peers.md)
 - [A purge left refused saves, and was undone by a restore](a-purge-left-refused-saves.md)
 - [A quota does not bound the disks](a-quota-does-not-bound-the-disks.md)
 - [A rebuild with no voter can lack small files](a-rebuild-with-no-voter-can-lack-small-files.md)
-- [A receipt stood for an object that was not there](a-receipt-stood-for-an-object-that-was-not-there.md)
 - [A removed node's key can raise lasting alarms](a-removed-nodes-key-raises-alarms.md)
 - [A delete that a gateway repeated removed a live block](a-repeated-delete-removes-a-live-block.md)
-- [A restored copy swept an idle cluster's bucket](a-restored-copy-swept-an-idle-clusters-bucket.md)
 - [A large pool that starts slowly is refused](a-slowly-starting-pool-is-refused.md)
-- [An amendment that all nodes lose](an-amendment-that-all-nodes-lose.md)
 - [An unattended job can succeed on a branch that is thrown away](an-unattended-job-can-be-discarded.md)
 - [An unattended job's note, or a copied home's, did not prove its fork](an-unattended-jobs-note.md)
 - [The manual put `cache serve` on a fixed port](cache-serve-on-a-fixed-port.md)
-- [Correcting a prefix lost its blocks](correcting-a-prefix-lost-its-blocks.md)
 - [Dead devices' pins pile up](dead-devices-pins-pile-up.md)
 - [Deleted tests and their successors](deleted-tests-and-their-successors.md)
 - [A lock on a directory excludes no other machine](directory-locks-reach-no-mount.md)
 - [`..` and `getcwd` do not follow another machine's rename](dot-dot-reaches-no-mount.md)
-- [Four flooders meet only the ration](four-flooders-meet-only-the-ration.md)
+- [Founders on empty disks began a second history](founders-on-empty-disks-began-a-second-history.md)
+- [A holder's second descriptor loses its write to the first](holders-second-descriptor-loses-its-write-to-the-first.md)
+- [The largest requests exceed a small node's memory](largest-requests-exceed-a-small-nodes-memory.md)
 - [Lost cold history spoils earlier states](lost-cold-history-spoils-earlier-states.md)
-- [Nobody gets past the loss of a backup's last epochs](nobody-gets-past-a-backups-last-epochs.md)
-- [One slow clock let an expired token write](one-slow-clock-lets-an-expired-token-write.md)
-- [Resume without vouches stops at lost history](resume-without-vouches-stops-at-lost-history.md)
+- [Some forks raise no alarm, and some stolen keys raise a false one](notes-that-a-thief-could-have-written.md)
+- [put succeeds with half a download](put-succeeds-with-half-a-download.md)
 - [A rewrite fails for a stranger's lock](rewrite-fails-for-a-strangers-lock.md)
 - [`--save-again` left a name empty that both histories had filled](save-again-left-a-cleared-name-empty.md)
 - [Any signal failed a call from outside the mount's PID namespace](signals-of-callers-out-of-sight.md)
+- [A stat missed another machine's append beside an unsaved write](stat-missed-an-append-beside-an-unsaved-write.md)
 - [The model of contents was relaxed](the-model-of-contents-was-relaxed.md)
 - [Two demands on open files are open again](two-demands-on-open-files-are-open-again.md)
-- [Two old disks outvoted a silent voter](two-old-disks-outvoted-a-silent-voter.md)
 - [Two zones cannot protect a save](two-zones-cannot-protect-a-save.md)
 - [An unsaved rewrite hid another machine's saves](unsaved-rewrite-hides-anothers-append.md)
-- [Unsaved work lay in the home in the clear](unsaved-work-lay-in-the-clear.md)
 
 ### Bugs that are fixed
 
+- [Servers and two users can backdate a horizon for a device that has done no recent work](a-backdated-horizon.md)
 - [A backup with holes exited with 0](a-backup-with-holes-exited-with-0.md)
 - [A bad sector stopped a node for good](a-bad-sector-stopped-a-node-for-good.md)
 - [A block in chunks counted as altered](a-block-in-chunks-counted-as-altered.md)
 - [A cache saved under a lost lock](a-cache-saved-under-a-lost-lock.md)
+- [A cache's host read its secret again](a-caches-host-read-its-secret-again.md)
 - [A later call overtook an interrupted removal](a-call-overtook-an-interrupted-one.md)
+- [A check called freed scratch files bad](a-check-called-freed-scratch-files-bad.md)
 - [`root claim` told a new home that it had been copied](a-claim-called-a-new-home-copied.md)
 - [A claim refused the present root key](a-claim-refused-the-present-root-key.md)
 - [A clock that was seconds fast swept live blocks](a-clock-seconds-fast-swept-live-blocks.md)
@@ -655,21 +656,33 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A holder's `fsync` succeeded as it dropped its worker's writes](a-holder-missed-its-workers-dropped-writes.md)
 - [A lock's holder outlived its mount](a-holder-outlived-its-mount.md)
 - [A hung disk left blocks short of copies](a-hung-disk-left-blocks-short-of-copies.md)
+- [A job's build failed beside its own upload](a-jobs-build-failed-beside-its-own-upload.md)
+- [A job's close outlasted its token](a-jobs-close-outlasted-its-token.md)
 - [A job's folder kept its token](a-jobs-folder-keeps-its-token.md)
 - [A killed backup spoilt the last good one](a-killed-backup-spoilt-the-last-good-one.md)
 - [A large layer had to fit in one batch](a-large-layer-had-to-fit-in-one-batch.md)
 - [A late rename replaced a newer save](a-late-rename-replaced-a-newer-save.md)
+- [A later holder adopted a worker's late page](a-later-holder-adopted-a-late-page.md)
 - [A lease answered before an update was settled](a-lease-answered-before-an-update-was-settled.md)
 - [The modes for builds gave `ESTALE` below a directory with its own readers](a-leased-directory-had-no-zone.md)
 - [A long read never learnt of new nodes](a-long-read-never-learnt-of-new-nodes.md)
 - [A look at a job's folder without its token lost its deferred files](a-look-without-the-token-drops-a-jobs-deferred-files.md)
 - [A loss of deferred changes was forgotten after a kill](a-loss-ended-with-its-mount.md)
 - [A mistyped move locked everybody out](a-mistyped-move-locked-everybody-out.md)
+- [A mount cut off a cache's requests](a-mount-cut-off-a-caches-requests.md)
+- [A mount finished no change of keys](a-mount-finished-no-change-of-keys.md)
+- [A mount in an outage ended a job's cache](a-mount-in-an-outage-ended-a-jobs-cache.md)
+- [A mount's claim silenced a cache](a-mounts-claim-silenced-a-cache.md)
 - [A move was applied, and reported as failed](a-move-was-applied-and-reported-as-failed.md)
+- [A moved cache forgot its promises](a-moved-cache-forgot-its-promises.md)
+- [A moved watch repeated its lines](a-moved-watch-repeated-its-lines.md)
 - [A narrow lifecycle rule hid a growing bucket](a-narrow-lifecycle-rule-hid-a-growing-bucket.md)
+- [A new device could not claim office after a restore](a-new-device-cannot-claim-after-a-restore.md)
 - [An open new file vanished when another machine moved its directory](a-new-file-vanished-from-a-moved-directory.md)
 - [A newer root key opened no directory](a-newer-root-key-opened-no-directory.md)
+- [A node could not start on a full disk](a-node-could-not-start-on-a-full-disk.md)
 - [A node ignored `MemoryHigh=`](a-node-ignored-memory-high.md)
+- [A node started without its S3](a-node-started-without-its-s3.md)
 - [A node that filled its disk while catching up did not say that the history had no room](a-node-that-filled-its-disk-catching-up-did-not-say-so.md)
 - [A node that missed a move never caught up](a-node-that-missed-a-move-never-caught-up.md)
 - [A note showed the fork only to the first job that was compared](a-note-shows-the-fork-only-to-the-first-job-compared.md)
@@ -680,30 +693,38 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A purge raced with saves](a-purge-raced-with-saves.md)
 - [A read of a purged file hung](a-read-of-a-purged-file-hung.md)
 - [A rebuild refused a node that its own ledger did not list](a-rebuild-refused-an-unlisted-node.md)
+- [A receipt stood for an object that was not there](a-receipt-stood-for-an-object-that-was-not-there.md)
 - [A recovery key had no passphrase](a-recovery-key-had-no-passphrase.md)
 - [A refused claim spoilt its home](a-refused-claim-spoilt-its-home.md)
 - [A removed file gave ESTALE once its directory was private](a-removal-was-not-found-under-new-keys.md)
+- [A rename between two links of one file got ESTALE](a-rename-between-two-links-got-estale.md)
 - [After a kill, write-back guessed whether its last batch had applied](a-replay-guessed-whether-a-batch-applied.md)
 - [A restarted listener forgot a fork](a-restarted-listener-forgot-a-fork.md)
 - [A restore filled a small disk](a-restore-filled-a-small-disk.md)
 - [A restore took away what it could not bring back](a-restore-took-what-it-could-not-bring-back.md)
+- [A restored copy swept an idle cluster's bucket](a-restored-copy-swept-an-idle-clusters-bucket.md)
+- [A revoked job's mount still opened files](a-revoked-jobs-mount-still-opened-files.md)
 - [A rotten epoch stopped a restore](a-rotten-epoch-stopped-a-restore.md)
 - [A scratch rule made a linked file unwritable](a-scratch-rule-made-a-linked-file-unwritable.md)
+- [A rebuild that was run again said only "EOF"](a-second-rebuild-said-only-eof.md)
 - [A second restore reused the cluster's id](a-second-restore-reuses-an-id.md)
 - [Whoever was shut out of a directory lost its snapshots](a-shut-out-reader-lost-his-snapshots.md)
 - [A snapshot was removed after its lock was lost](a-snapshot-went-after-its-lock-was-lost.md)
 - [A stale view chose the file that was changed or locked](a-stale-view-chose-files.md)
 - [A sync deleted before it found that a directory could not go](a-sync-deleted-before-it-met-an-excluded-file.md)
 - [A timed-out wait counted as an answer](a-timed-out-wait-counted-as-an-answer.md)
+- [A trail called a stale note "forked"](a-trail-called-a-stale-note-forked.md)
 - [A transfer deleted before it had copied](a-transfer-deleted-before-it-had-copied.md)
 - [A transfer overwrote a newer file](a-transfer-overwrote-a-newer-file.md)
 - [A versioned bucket kept purged blocks](a-versioned-bucket-kept-purged-blocks.md)
 - [A voter with another history was elected](a-voter-with-another-history-was-elected.md)
+- [A waiter that wrote nothing undid the holder's truncation](a-waiter-that-wrote-nothing-undoes-the-holders-truncation.md)
 - [A `watch` that had given way to a mount asked for its passphrase again](a-watch-asked-for-its-passphrase-again.md)
 - [A watch kept its home from being mounted](a-watch-keeps-its-home-from-being-mounted.md)
 - [A zone got two of four votes](a-zone-got-two-of-four-votes.md)
 - [A zone kept a quorum of its own](a-zone-kept-a-quorum-of-its-own.md)
 - [A zone on old disks served its old history](a-zone-on-old-disks-served-its-old-history.md)
+- [An amendment that all nodes lose](an-amendment-that-all-nodes-lose.md)
 - [An earlier refusal went unsaid](an-earlier-refusal-went-unsaid.md)
 - [A home of 0cdb90b was called damaged](an-early-home-was-called-damaged.md)
 - [An emptied object counted as whole](an-emptied-object-counted-as-whole.md)
@@ -720,10 +741,13 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [The cache missed a blob that it had just stored](cache-misses-a-blob-that-was-stored-again.md)
 - [A close confirmed a mapping whose pages were refused](close-confirms-a-mapping-whose-pages-were-refused.md)
 - [Collection ended with the last scratch rule](collection-ended-with-the-last-scratch-rule.md)
+- [Correcting a prefix lost its blocks](correcting-a-prefix-lost-its-blocks.md)
 - [A container's cover went unless root ran the mount on the host](covers-are-read-from-proc.md)
+- [Detaching a directory took all of it in memory](detaching-a-directory-took-all-of-it-in-memory.md)
 - [A directory's rename published a dropped file](directory-rename-publishes-a-dropped-file.md)
 - [Draining a lost zone ended the protection of zones](draining-a-lost-zone.md)
 - [Du merged two names](du-merged-two-names.md)
+- [An edit failed for a stranger's unlock and a rename](edit-fails-for-a-strangers-unlock-and-a-rename.md)
 - [An edit failed for a stranger's unlock](edit-fails-for-a-strangers-unlock.md)
 - [An edit was laid over an unrelated rewrite](edit-is-laid-over-an-unrelated-rewrite.md)
 - [Ended tokens kept a user from making any](ended-tokens-keep-a-user-from-making-any.md)
@@ -731,17 +755,20 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A fast clock hid tokens that still worked](fast-clock-hides-working-tokens.md)
 - [An fchmod created a dropped file, empty](fchmod-creates-a-dropped-file-empty.md)
 - [A follower read an append that was refused](follower-reads-an-append-that-was-refused.md)
-- [Founders on empty disks began a second history](founders-on-empty-disks-began-a-second-history.md)
+- [Four flooders met only the ration](four-flooders-meet-only-the-ration.md)
 - [An ftruncate zeroed another machine's append](ftruncate-zeroes-anothers-append.md)
 - [`get --delete` removed a file that was saved during the transfer](get-deleted-a-file-that-was-saved-meanwhile.md)
 - [Get left a directory read-only](get-left-a-directory-read-only.md)
 - [`get -r` named a purged file by its last name alone](get-named-a-purged-file-without-its-path.md)
 - [Get took a file for a FIFO](get-took-a-file-for-a-fifo.md)
 - [Get worked in another directory](get-worked-in-another-directory.md)
+- [F_GETLK called a held lock free](getlk-calls-a-held-lock-free-on-a-file-that-two-created.md)
 - [A forked `go build` under a countersigned token succeeded, and so did its retry](go-build-succeeds-on-a-fork-under-a-countersigned-token.md)
 - [`cache go` published a damaged output](go-cache-publishes-a-damaged-output.md)
 - [Guessing why a block is absent](guessing-why-a-block-is-absent.md)
+- [Reading a file's first line failed a writer's next write](head-of-a-file-fails-a-writers-next-write.md)
 - [A holder did not see its own write](holder-does-not-see-its-own-write.md)
+- [The holder of a lock file that two had created was not fenced after a kill](holder-of-a-lock-file-that-two-created-is-not-fenced-after-a-kill.md)
 - [A job that came back never learned of its applied save](job-back-from-an-outage-blames-a-node-for-its-applied-save.md)
 - [A job could not wait for a lock](job-cannot-wait-for-a-lock.md)
 - [A job lost all its directories with its token's first](job-loses-all-directories-with-its-tokens-first.md)
@@ -768,19 +795,26 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Lost history stopped saving again](lost-history-stopped-saving-again.md)
 - [A mapped write under a lost lock failed no call](mapped-write-under-a-lost-lock-fails-no-call.md)
 - [Mapped writes after close were dropped](mapped-writes-after-close-are-dropped.md)
+- [A mapping of the size that stat gave got SIGBUS](mapping-of-the-size-that-stat-gave-gets-sigbus.md)
 - [A new file overwrote what was renamed into its place](new-file-overwrites-what-was-renamed-into-place.md)
+- [New nodes were ready with no blocks](new-nodes-were-ready-with-no-blocks.md)
+- [Nobody got past the loss of a backup's last epochs](nobody-gets-past-a-backups-last-epochs.md)
 - [A node with a new disk exceeded its memory](node-with-a-new-disk-exceeds-its-memory.md)
 - [One conflict in a replay dropped other directories' changes](one-conflict-dropped-other-directories.md)
 - [One entry ended a transfer](one-entry-ended-a-transfer.md)
 - [One entry stopped a whole restore](one-entry-stopped-a-restore.md)
+- [One slow clock let an expired token write](one-slow-clock-lets-an-expired-token-write.md)
 - [One subdirectory refused a whole restore](one-subdirectory-refused-a-whole-restore.md)
 - [Only its maker's client held a token to a year](only-its-maker-held-a-token-to-a-year.md)
+- [Only the leader told of moves](only-the-leader-told-of-moves.md)
+- [An open that read nothing failed a writer's next write](open-that-reads-nothing-fails-a-writers-next-write.md)
 - [One refused upload evicted a whole cache](other-files-empty-the-build-cache.md)
 - [An overload with short deadlines confirmed no save](overload-with-short-deadlines-confirms-no-save.md)
 - [A presized rewrite was mixed with another version](presized-rewrite-is-mixed-with-anothers-version.md)
 - [Put deleted the original of a lost copy](put-deleted-the-original-of-a-lost-copy.md)
 - [`put -r` gave a colleague's file a directory's mode](put-gave-a-file-a-directorys-mode.md)
 - [`put --delete` removed a colleague's new file in a directory that the source lacked](put-listed-an-extra-directory-too-late.md)
+- [put saved a moved copy as ciphertext](put-saved-a-moved-copy-as-ciphertext.md)
 - [`put -r --delete SRC ..` emptied the file system](put-took-dot-dot-for-the-root.md)
 - [`put --update` put a symlink or a directory over a file that was saved meanwhile](put-update-guarded-only-files.md)
 - [A read of a shortened file failed while servers paused](read-of-a-shortened-file-fails-while-servers-pause.md)
@@ -789,10 +823,12 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A reader got EIO when an appended log was rewritten](reader-gets-eio-when-an-appended-log-is-rewritten.md)
 - [A reader got zeros when an appended log was rewritten](reader-gets-zeros-when-an-appended-log-is-rewritten.md)
 - [A reader got zeros while a log was truncated](reader-gets-zeros-while-a-log-is-truncated.md)
+- [The reader of a new log never saw it grow](reader-of-a-log-that-it-created-never-sees-it-grow.md)
 - [A reader of a shrinking log got EIO](reader-of-a-shrinking-log-gets-eio.md)
 - [Recover accepted an open directory](recover-accepted-an-open-directory.md)
 - [A refused new file replaced a later save](refused-new-file-replaces-a-later-save.md)
 - [`rekey` ended a token with over 48 zones](rekey-ends-a-token-with-many-private-directories.md)
+- [Removed nodes made voters send clients away](removed-nodes-made-voters-send-clients-away.md)
 - [Removing the package disabled the node](removing-the-package-disabled-the-node.md)
 - [A rename after a child's close published an empty file](rename-after-a-childs-close-publishes-an-empty-file.md)
 - [A rename put dropped writes into place](rename-puts-dropped-writes-into-place.md)
@@ -805,9 +841,11 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Resume knew nothing of scratch rules](resume-knew-nothing-of-scratch-rules.md)
 - [Resume made a rule too long](resume-made-a-rule-too-long.md)
 - [Resume waited for nodes that a rebuild had left out](resume-waited-for-nodes-that-a-rebuild-had-left-out.md)
+- [Resume without vouches stopped at lost history](resume-without-vouches-stops-at-lost-history.md)
 - [A rewrite beside an append failed with ESTALE](rewrite-beside-an-append-fails-with-estale.md)
 - [A rewrite vanished for another machine's edit of one byte](rewrite-vanishes-for-anothers-one-byte-edit.md)
 - [A rewrite with O_APPEND published an empty file](rewrite-with-o-append-publishes-an-empty-file.md)
+- [`--save-again` dropped a file's mode](save-again-dropped-a-files-mode.md)
 - [`--save-again` put every rewrite beside its file](save-again-put-every-rewrite-beside-its-file.md)
 - [`--save-again` would not rename a directory that held its own `.cut-off` copy](save-again-was-blocked-by-its-own-copies.md)
 - [Saving again brought back a purged secret](saving-again-brought-back-a-purged-secret.md)
@@ -823,21 +861,30 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Stat hid the special bits](stat-hid-the-special-bits.md)
 - [A preallocated write erased an append](stat-lets-a-preallocated-write-erase-an-append.md)
 - [Status counted a voter that could not write](status-counted-a-voter-that-could-not-write.md)
+- [A stranger's unlock dropped a holder's write](strangers-unlock-drops-a-holders-pwrite.md)
+- [A stranger's unlock made one mapped byte undo its page](strangers-unlock-makes-a-mapped-byte-undo-its-page.md)
+- [A stranger's unlock tore a holder's mapped write](strangers-unlock-tears-a-holders-mapped-write.md)
 - [A sync of a file skipped its unsaved writes](sync-of-a-file-skips-its-eclipsed-writes.md)
+- [A synced write under a range lock landed at the file's end](synced-write-under-a-range-lock-lands-at-the-files-end.md)
 - [The guard of renames refused other calls](the-guard-of-renames-refused-other-calls.md)
 - [The mount's unit detached a live mount](the-mounts-unit-detached-a-live-mount.md)
 - [The past was lost with a protection](the-past-was-lost-with-a-protection.md)
+- [The second creator of a file saw its inode number change](the-second-creator-saw-its-inode-number-change.md)
 - [A token for one directory held the keys of the whole tree](token-opened-the-whole-tree.md)
 - [`--ttl 90m` was refused](token-refuses-the-ttl-that-it-suggests.md)
 - [A truncation by path undid locked writes](truncate-by-path-undoes-locked-writes.md)
+- [A truncation within the size that stat gave saved zeros](truncation-within-the-size-that-stat-gave-saves-zeros.md)
 - [Two lines of root keys could not be joined](two-lines-of-root-keys-cannot-be-joined.md)
 - [Two machines both won one rename](two-machines-won-one-rename.md)
+- [Two old disks outvoted a silent voter](two-old-disks-outvoted-a-silent-voter.md)
 - [Two rebuilds both served after they met](two-rebuilds-both-served-after-they-met.md)
 - [Two rewrites ended up joined](two-rewrites-end-up-joined.md)
 - [An unconfirmed job that was stopped said only "interrupted"](unconfirmed-job-that-is-stopped-says-only-interrupted.md)
 - [An unconfirmed job's `cache serve --stale` served on](unconfirmed-jobs-stale-cache-serves-on.md)
+- [An unlock did not save a child's append to an empty log](unlock-does-not-save-a-childs-append-to-an-empty-log.md)
 - [An unlock did not save a child's file](unlock-does-not-save-a-childs-file.md)
 - [An unsaved truncation hid another machine's saves](unsaved-truncation-hides-anothers-saves.md)
+- [Unsaved work lay in the home in the clear](unsaved-work-lay-in-the-clear.md)
 - [A watch missed a write through a link into a new directory](watch-misses-a-linked-write-in-a-new-directory.md)
 - [A watch missed all that happened while a parent was moved aside](watch-misses-all-while-a-parent-is-moved-aside.md)
 - [A watch reported one mkdir twice](watch-reports-one-mkdir-twice.md)
