@@ -603,6 +603,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A large pool that starts slowly is refused](a-slowly-starting-pool-is-refused.md)
 - [An unattended job can succeed on a branch that is thrown away](an-unattended-job-can-be-discarded.md)
 - [An unattended job's note, or a copied home's, did not prove its fork](an-unattended-jobs-note.md)
+- [An upgraded cluster takes its own record in S3 for another's](an-upgraded-cluster-takes-its-record-for-anothers.md)
 - [The manual put `cache serve` on a fixed port](cache-serve-on-a-fixed-port.md)
 - [Dead devices' pins pile up](dead-devices-pins-pile-up.md)
 - [Deleted tests and their successors](deleted-tests-and-their-successors.md)
@@ -616,6 +617,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [put succeeds with half a download](put-succeeds-with-half-a-download.md)
 - [A rewrite fails for a stranger's lock](rewrite-fails-for-a-strangers-lock.md)
 - [`--save-again` left a name empty that both histories had filled](save-again-left-a-cleared-name-empty.md)
+- [Saves at an old endpoint, after its store was copied, are not looked for](saves-at-an-old-endpoint-are-not-looked-for.md)
 - [Any signal failed a call from outside the mount's PID namespace](signals-of-callers-out-of-sight.md)
 - [A stat missed another machine's append beside an unsaved write](stat-missed-an-append-beside-an-unsaved-write.md)
 - [The model of contents was relaxed](the-model-of-contents-was-relaxed.md)
