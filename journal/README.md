@@ -584,6 +584,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [One list of promises](one-list-of-promises.md)
 - [The recorders' rule of patience contradicts the promise on rewrites](patience-contradicts-the-promise-on-rewrites.md)
 - [A review of the tests that changed after 764f3a3, and of open bugs](reviewing-the-tests-that-changed-after-764f3a3.md)
+- [A review of the tests that changed after 939509c, and of open bugs](reviewing-the-tests-that-changed-after-939509c.md)
 - [A review of changed tests, and of bugs said to have no fix](reviewing-the-tests-that-changed-after-c5aac43.md)
 - [The mount's new tests, without their fixes](the-mounts-new-tests-without-their-fixes.md)
 - [Two leads on nodes that were no bugs](two-leads-on-nodes-that-were-no-bugs.md)
@@ -621,6 +622,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Any signal failed a call from outside the mount's PID namespace](signals-of-callers-out-of-sight.md)
 - [A stat missed another machine's append beside an unsaved write](stat-missed-an-append-beside-an-unsaved-write.md)
 - [The model of contents was relaxed](the-model-of-contents-was-relaxed.md)
+- [The second creator of a file saw its inode number change](the-second-creator-saw-its-inode-number-change.md)
 - [Two demands on open files are open again](two-demands-on-open-files-are-open-again.md)
 - [Two zones cannot protect a save](two-zones-cannot-protect-a-save.md)
 - [An unsaved rewrite hid another machine's saves](unsaved-rewrite-hides-anothers-append.md)
@@ -871,7 +873,6 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [The guard of renames refused other calls](the-guard-of-renames-refused-other-calls.md)
 - [The mount's unit detached a live mount](the-mounts-unit-detached-a-live-mount.md)
 - [The past was lost with a protection](the-past-was-lost-with-a-protection.md)
-- [The second creator of a file saw its inode number change](the-second-creator-saw-its-inode-number-change.md)
 - [A token for one directory held the keys of the whole tree](token-opened-the-whole-tree.md)
 - [`--ttl 90m` was refused](token-refuses-the-ttl-that-it-suggests.md)
 - [A truncation by path undid locked writes](truncate-by-path-undoes-locked-writes.md)

@@ -22,7 +22,7 @@ Any command that waits for the host, the next mount too, now looks once a second
 The inode number of its control file shows that this is no later mount's.
 The first attempt used the host's own descriptor, in `/proc`. It failed in 3 of 24 runs on one core: the last thread can hang as it closes its table, which is out of sight by then.
 `killed-mount-hangs-without-its-watchdog` was seen to fail without this.
-It does not help a command that cannot see the host's process, as from another container.
+It does not help a command that cannot see the host's process, as from another container: `killed-mount-hangs-for-a-command-in-another-container` is expected to fail.
 
 Once a request has been read, its thread waits for the answer through SIGKILL, and all threads share the table that has `/dev/fuse`. These were weighed, and none was built:
 

@@ -54,3 +54,5 @@ The verdicts come from reading, not from runs, and are of that commit. **Three t
 
 - [The costs](what-the-fixes-after-c5aac43-cost.md) say that listings have taken the place of `HEAD`s. That was undone.
 - No entry names `joined-root-keys-lack-a-spare-until-one-is-added`, though [one gives its reason](two-lines-of-root-keys-cannot-be-joined.md).
+
+**Since that review,** the killed mount's scenario is as at 939509c1 and passes, and the late voter is one whose id lost. The inode numbers and the killed mount are open bugs with tests, and both doubts are mended. The snapshot's test stands as reviewed.

@@ -1,6 +1,6 @@
 # The second creator of a file saw its inode number change
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed in part.
 
 **Found by** an independent test of the mount. Two machines opened one new SQLite database, and the later one's connection was read-only for good.
 
@@ -8,6 +8,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** It keeps the number that its programs have seen, for as long as the kernel knows the inode.
 
-**Cost.** Until then the two machines show different numbers for that file.
+**Cost.** Until then the two machines show different numbers for that file: `two-creators-of-a-file-see-different-inode-numbers`, which is expected to fail. Saving a file as it is created is left to try.
 
 **Test.** `sqlite-is-read-only-if-another-machine-creates-it-too`, which was seen to fail without the fix.

@@ -15,6 +15,7 @@ The rule for notes, `BranchesFrom`, would not do. It looks only at the first riv
 
 **What it cannot do.** A key that only a replaced key has added is dropped, even if nobody stole that one: the device cannot tell. The root keys can add it again.
 An independent test found that this can leave no key to spare (`a-resume-that-joins-root-keys-leaves-no-spare`). Keeping that key could crown a thief, and refusing would leave the team alarmed, so `resume` goes on and says to add one.
+That is still an open bug, `joined-root-keys-lack-a-spare-until-one-is-added`. Having `resume` make a new key itself is left to try.
 A device that the chosen history lacks cannot enrol itself with a rival charter, so a device of the chosen side must approve it or resume.
 
 **Test.** `one-side-never-recovers-if-both-changed-root-keys`, `a-resume-joins-the-root-keys-of-both-sides`, `TestARivalCharterSucceedsOnlyIfItUndoesNoWithdrawal`.

@@ -57,6 +57,6 @@ The same, with ca48e48. The first pair waited for the host's CPUs.
 | `--writeback --stale 1s`, write | 2.89, 2.39, 2.74, 3.10 | 3.07, 2.52, 2.99, 2.71 |
 | `--writeback --stale 1s`, read | 1.03, 0.98, 0.99, 1.16 | 1.17, 0.98, 1.08, 1.10 |
 
-All ranges overlap, but the default mount read more slowly in every pair, by 8 to 17%. With S3, listings have since [taken the place of the `HEAD`s](a-repeated-delete-removes-a-live-block.md).
+All ranges overlap, but the default mount read more slowly in every pair, by 8 to 17%.
 
 **Not measured:** `--stale` from afar where a writer keeps it from a lease. Each file then costs a round trip that it did not before, which is likely the largest cost of all.
