@@ -22,7 +22,16 @@ Any command that waits for the host, the next mount too, now looks once a second
 The inode number of its control file shows that this is no later mount's.
 The first attempt used the host's own descriptor, in `/proc`. It failed in 3 of 24 runs on one core: the last thread can hang as it closes its table, which is out of sight by then.
 `killed-mount-hangs-without-its-watchdog` was seen to fail without this.
-It does not help a command that cannot see the host's process, as from another container: `killed-mount-hangs-for-a-command-in-another-container` is expected to fail.
+
+The sign of death was at first a pending SIGKILL in `/proc`, which a command in another container cannot see. Now the record in the home begins with a robust futex that one of the mount's threads holds,
+and the kernel marks that as the thread ends. `killed-mount-hangs-for-a-command-in-another-container` failed 6 runs of 6 before, and passed 18 of 18 then.
+`paused-mount-without-its-watchdog-is-not-aborted` guards the other side. These signs were weighed, and not built:
+
+| sign | flaw |
+| --- | --- |
+| a lock that the mount holds | It lasts as long as the threads that hang. |
+| a lock that the watchdog holds | A paused mount that has lost its watchdog would be aborted. |
+| `set_tid_address` | The kernel writes nothing for the last thread that uses the memory, which can then hang as it closes its table. |
 
 Once a request has been read, its thread waits for the answer through SIGKILL, and all threads share the table that has `/dev/fuse`. These were weighed, and none was built:
 

@@ -3,25 +3,38 @@
 package kernel
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"strconv"
+	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// The watchdog may be killed with its mount. Whoever waits for the home then does its work.
-// See journal/a-killed-mount-hangs-on-its-own-guest.md.
+// The watchdog may be killed with its mount. Whoever waits for the home then does its work. That may be a command which cannot
+// see the mount's process, so the kernel marks the death in the home. See journal/a-killed-mount-hangs-on-its-own-guest.md.
 
-const connectionName = "connection"
+const (
+	// connectionName is a file in the home. It holds a robust futex, and then a connection as JSON.
+	connectionName = "connection"
+	futexSize      = 4
+	// ownerDied is what the kernel makes of a robust futex when the thread whose number it has ends.
+	ownerDied = 0x40000000
+)
 
-// A connection is stored in the home, as JSON.
 type connection struct {
-	Mount  Process
-	Sight  Sight
+	Boot   string
 	Device uint64
 	Inode  uint64 // of the file that aborts it. The next mount of any kind may get the same Device.
+}
+
+// A robustList is the struct robust_list_head of linux/futex.h.
+type robustList struct {
+	next    *robustList
+	offset  int
+	pending *byte // a futex that counts as held, though the list is empty
 }
 
 func inodeOf(file *os.File) uint64 {
@@ -30,23 +43,49 @@ func inodeOf(file *os.File) uint64 {
 	return stat.Ino
 }
 
-func recordConnection(home string, device uint64, abort *os.File) {
+// recordConnection lets AbortKilled abort c if the caller's thread ends before it has called withdraw. The caller has locked its thread.
+func recordConnection(home string, c connection) (withdraw func(), err error) {
 	if home == "" {
-		return
+		return func() {}, nil
 	}
-	data, _ := json.Marshal(connection{Self(), OwnSight(), device, inodeOf(abort)}) // It has only numbers and strings.
-	_ = os.WriteFile(filepath.Join(home, connectionName), data, 0o600)              // The watchdog does not need it.
+	path := filepath.Join(home, connectionName)
+	os.Remove(path) // An earlier mount's death must not mark this record. If it stays, the next step fails.
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	owner := binary.NativeEndian.AppendUint32(nil, uint32(unix.Gettid()))
+	text, _ := json.Marshal(c) // It has only numbers and a string.
+	if _, err := file.Write(append(owner, text...)); err != nil {
+		return nil, err
+	}
+	futex, err := unix.Mmap(int(file.Fd()), 0, futexSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	list := &robustList{pending: &futex[0]}
+	list.next = list
+	var pinner runtime.Pinner
+	pinner.Pin(list)
+	setRobustList(list)
+	return func() {
+		setRobustList(nil)
+		pinner.Unpin()
+		unix.Munmap(futex)
+	}, nil
+}
+
+func setRobustList(list *robustList) {
+	unix.Syscall(unix.SYS_SET_ROBUST_LIST, uintptr(unsafe.Pointer(list)), unsafe.Sizeof(*list), 0) // If it fails, no death is marked.
 }
 
 // AbortKilled aborts the connection of a home's mount, if that has been killed and has yet to end.
 func AbortKilled(home string) {
-	var c connection
 	data, _ := os.ReadFile(filepath.Join(home, connectionName)) // Mostly there is none.
-	if json.Unmarshal(data, &c) != nil || c.Sight != OwnSight() {
-		return
-	}
-	pending, _ := strconv.ParseUint(Thread(c.Mount.ID).Status()["ShdPnd"], 16, 64)
-	if pending&(1<<(unix.SIGKILL-1)) == 0 {
+	hasDied := len(data) > futexSize && binary.NativeEndian.Uint32(data) == ownerDied
+	var c connection
+	if !hasDied || json.Unmarshal(data[futexSize:], &c) != nil || c.Boot != OwnSight().Boot {
 		return
 	}
 	abort, err := openAbort(c.Device)

@@ -3,6 +3,7 @@
 package kernel
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -58,23 +59,37 @@ func (c *Conn) runWatchdog(home string, ready func()) {
 		return
 	}
 	defer abort.Close()
-	recordConnection(home, c.device, abort)
 	runtime.LockOSThread() // The signal is sent when the thread that has started the process ends.
 	defer runtime.UnlockOSThread()
+	record := connection{Boot: OwnSight().Boot, Device: c.device, Inode: inodeOf(abort)}
+	if withdraw, err := recordConnection(home, record); err == nil { // The watchdog does not need it.
+		defer withdraw()
+	}
+	if stop, err := startWatchdog(abort); err == nil {
+		defer stop()
+	}
+	ready()
+	<-c.done
+}
+
+func startWatchdog(abort *os.File) (stop func(), err error) {
 	watchdog := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{watchdogName}, Dir: "/", ExtraFiles: []*os.File{abort},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGUSR1},
 	}
 	input, inputErr := watchdog.StdinPipe()
 	output, outputErr := watchdog.StdoutPipe()
-	if inputErr != nil || outputErr != nil || watchdog.Start() != nil {
-		return
+	if err := cmp.Or(inputErr, outputErr); err != nil {
+		return nil, err
+	}
+	if err := watchdog.Start(); err != nil {
+		return nil, err
 	}
 	_, _ = io.Copy(io.Discard, output) // It closes that once it is waiting for the signal.
-	ready()
-	<-c.done
-	input.Close()
-	_ = watchdog.Wait() // Its status says only that its input has ended.
+	return func() {
+		input.Close()
+		_ = watchdog.Wait() // Its status says only that its input has ended.
+	}, nil
 }
 
 // openAbort opens the file that aborts the connection with a device number. Where the
