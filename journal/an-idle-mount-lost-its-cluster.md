@@ -11,3 +11,4 @@ It does not ask when a node merely hangs up, since a crash would send all its id
 A later test restarted the nodes first, so that the device had no session, and replaced all three within that half minute. With no session it now asks after a second for each node, at least three and at most thirty, and up to twice that.
 
 **Tests.** `idle-mount-is-stranded-by-a-rolling-replacement`, and `idle-mount-is-stranded-if-its-node-restarted-before-the-replacement`, which failed in four runs of eight without its fix.
+`TestAnIdleDeviceWithNoSessionSoonAsksForNewNodes` has a clock of its own. It failed 20 runs of 20 without the shorter pause, and passed 100 of 100 with it.
