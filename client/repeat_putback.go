@@ -11,7 +11,7 @@ import (
 
 // putBack does that for x, and reports whether there was anything to put back.
 func (r *resaver) putBack(ctx context.Context, x *CutOff) (bool, error) {
-	if x.Op == "remove" || x.Op == "setattr" || !r.hasVacated(x.target()) {
+	if x.Op == "remove" || x.Op == "setattr" || !isWithinAny(x.target(), r.vacated) {
 		return false, nil
 	}
 	was, err := r.chosen.entry(ctx, x.target())
@@ -27,9 +27,9 @@ func (r *resaver) putBack(ctx context.Context, x *CutOff) (bool, error) {
 	return len(r.parents) > before, err
 }
 
-func (r *resaver) hasVacated(name string) bool {
+func isWithinAny(name string, paths map[string]bool) bool {
 	for ; name != "/"; name = path.Dir(name) {
-		if r.vacated[name] {
+		if paths[name] {
 			return true
 		}
 	}

@@ -19,13 +19,18 @@ var errReserved = because(ErrOverQuota, "a quota would have no room to put back 
 // A reserve is the room that cleared names would need.
 type reserve map[string]Usage
 
+func (u Usage) plus(v Usage) Usage { return Usage{Bytes: u.Bytes + v.Bytes, Files: u.Files + v.Files} }
+
+func (r reserve) add(name string, u Usage) { r[name] = r[name].plus(u) }
+
+func (r reserve) subtract(name string, u Usage) { r.add(name, Usage{Bytes: -u.Bytes, Files: -u.Files}) }
+
 // under adds up what a quota would count.
 func (r reserve) under(q *Quota) (sum Usage) {
 	inside := strings.TrimSuffix(q.Subject, "/") + "/"
 	for name, usage := range r {
 		if q.OfUser() || strings.HasPrefix(name, inside) {
-			sum.Bytes += usage.Bytes
-			sum.Files += usage.Files
+			sum = sum.plus(usage)
 		}
 	}
 	return sum
@@ -59,15 +64,11 @@ func (r *resaver) findReserves(ctx context.Context, list []CutOff, earlier map[c
 			return fail(x.Op, x.Path, err)
 		}
 		r.progress()
-		switch {
-		case was == nil:
-		case was.IsDir():
-			x.reserve = reserve{x.Path: {Files: 1}}
-		default:
-			x.reserve = reserve{x.Path: {Bytes: was.Size, Files: 1}}
+		if was != nil {
+			x.reserve = reserve{x.Path: usageOfEntry(was).Usage}
 		}
 	}
-	return nil
+	return r.findRefills(ctx, list, earlier)
 }
 
 func (r *resaver) exists(ctx context.Context, name string) bool {

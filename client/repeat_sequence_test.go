@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -74,12 +75,63 @@ func TestSavingAgainLeavesNoNameEmptyUnderAFullQuota(t *testing.T) {
 
 // The old version is safe under its new name, but a copy of it has no more room than its successor.
 func TestSavingAgainLeavesNoRenamedFilesNameEmptyUnderAFullQuota(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		common, cut, want string
+		tooSmall, enough  client.Usage
+	}{
+		{"write f old", "mv f aside; write f new", "aside=old f=new", client.Usage{Files: 1}, client.Usage{Files: 2}},
+		{"write f older", "mv f aside; create f; write f new", "aside=older f=new", client.Usage{Bytes: 7}, client.Usage{Bytes: 8}},
+		{"write f old", "mv f aside; write tmp new; mv tmp f", "aside=old f=new", client.Usage{Files: 1}, client.Usage{Files: 2}},
+		{"write f 1; write f.1 0", "mv f.1 f.2; mv f f.1; write f 2", "f.1=1 f.2=0 f=2", client.Usage{Files: 2}, client.Usage{Files: 3}},
+		{"write f 1; write f.1 0", "mv f f.1; write f 2", "f.1=1 f=2", client.Usage{Files: 1}, client.Usage{Files: 2}},
+		{"write f old; write junk 12", "mv f aside; rm junk; write f new", "aside=old f=new", client.Usage{Bytes: 5}, client.Usage{Bytes: 6}},
+		{"write a 0; write b 1", "mv a a.1; mv b b.1; write b 2; write a 3", "a.1=0 a=3 b.1=1 b=2", client.Usage{Files: 3}, client.Usage{Files: 4}},
+		{"mkdir d; write d/f old", "mv d e; mkdir d; write d/f new", "d/ d/f=new e/ e/f=old", client.Usage{Files: 3}, client.Usage{Files: 4}},
+		{"mkdir d; write d/f old", "mv d e; rm e/f; rm e; mkdir d; write d/f new", "d/ d/f=new", client.Usage{Files: 1}, client.Usage{Bytes: 3, Files: 2}},
+		{"mkdir d; write d/f old", "rm d/f; mv d e; mkdir d; write d/f new", "d/ d/f=new e/", client.Usage{Files: 2}, client.Usage{Files: 3}},
+	} {
+		for _, isFull := range []bool{true, false} {
+			t.Run(fmt.Sprint(test.cut, ", full: ", isFull), func(t *testing.T) {
+				th := cutOffCase{common: test.common, daveCut: test.cut}.split(t)
+				if before := th.dave.contents("/docs"); isFull {
+					th.alice.ok(th.alice.SetQuotas(th.alice.ctx, test.tooSmall, "/docs"))
+					if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); left == 0 || got != before {
+						t.Fatalf("%d changes were left, and %s has become %s", left, before, got)
+					}
+				}
+				th.alice.ok(th.alice.SetQuotas(th.alice.ctx, test.enough, "/docs"))
+				if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); left > 0 || got != test.want {
+					t.Errorf("with just enough room, %d changes were left, and there is %s", left, got)
+				}
+			})
+		}
+	}
+}
+
+// No forecast of room shows that the successor will be refused.
+func TestSavingAgainPutsBackARenamedFileUnderAFullQuota(t *testing.T) {
 	openbug.Expect(t)
-	th := cutOffCase{common: "write f old", daveCut: "mv f aside; write f new"}.split(t)
-	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 1}, "/docs"))
+	th := cutOffCase{common: "write f old; mkdir d; write d/g new", daveCut: "mv f aside; mv d/g f", since: "lock d"}.split(t)
+	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 3}, "/docs"))
 	th.dave.saveAgain()
 	if th.dave.texts("/docs")["/docs/f"] == "" {
 		openbug.Shown(t, "both histories had f, and now there is only %s", th.dave.contents("/docs"))
+	}
+}
+
+func TestSavingAgainCallsNoWriteOfItsOwnAnothers(t *testing.T) {
+	th := cutOffCase{common: "write f old", daveCut: "write g 1; rm f; write f new"}.split(t)
+	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 1}, "/docs"))
+	th.dave.saveAgain()
+	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 100}, "/docs"))
+	th.dave.ok(th.dave.SaveAgain(th.dave.ctx, func(x client.CutOff, _ string, left error) {
+		if left != nil && !strings.Contains(left.Error(), "a later change of yours") {
+			t.Errorf("%s %s: %v", x.Op, x.Path, left)
+		}
+	}))
+	if got := th.dave.contents("/docs"); got != "f=new g=1" {
+		t.Errorf("there is %s", got)
 	}
 }
 

@@ -18,3 +18,6 @@ An empty memory may jump to one trusted head. For `recover` and a newcomer that 
 An independent test found that this first failed, as a newcomer may have no successor. It now trusts the head itself (`new-device-cannot-resume-past-lost-epochs`).
 
 **Test.** `nobody-can-read-a-restored-backup-whose-last-epochs-rotted` and `a-team-goes-on-past-a-backups-lost-epochs`, which both fail at 939509c, and `device/stranded_test.go`.
+
+Each test in `internal/device/stranded_test.go` was seen to fail with one part of the fix undone: the error of a lost pick, the excuse of picks before the chosen head and its bound,
+the trusted head's exemption from vouches and its bound, and the demand for an empty memory.

@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 A second independent test found that this missed a `chmod` or a rename that was left, so it now follows those, for directories too (`save-again-opens-a-file-that-was-made-private-or-moved`).
 Extended attributes stay with the version that keeps the name. A write that never looked at its file, such as `put -`, still gets the default if that file was itself cut off: nothing on its device has the mode.
 
-**Test.** `save-again-drops-the-mode-of-a-file-that-goes-beside`, `save-again-drops-the-mode-of-a-colleagues-cut-off-file` and `TestSavingAgainKeepsTheModeOfARewrittenFile`. Each fails without the fix.
+**Test.** `save-again-drops-the-mode-of-a-file-that-goes-beside`, `save-again-drops-the-mode-of-a-colleagues-cut-off-file` and `TestSavingAgainKeepsTheModeOfARewrittenFile`. Each fails without the fix: with `withInheritedAttr` alone undone, the last gets mode 644.

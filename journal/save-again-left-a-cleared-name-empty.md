@@ -1,6 +1,6 @@
 # `--save-again` left a name empty that both histories had filled
 
-Date: 2027-01-09. Status: open for a rename under a full quota.
+Date: 2027-01-09. Status: open for a rename under a full quota, if its successor is refused unforeseeably.
 
 **Found by** the recorder's profile `recovery`, with quotas and directories that change places. An independent test of recovery met it too.
 
@@ -13,9 +13,15 @@ The successor may use it under a temporary name too (`save-again-refuses-to-repl
 That costs a read for each change meanwhile. Under a tight quota it also leaves some sequences that would have fitted, such as a removal, a large write elsewhere, and a small successor.
 The servers know nothing of the reserve, so a colleague who fills the quota in those moments can still take it. The change then stays in the list, and the old version in the history.
 
-**Still open** where the old file was renamed, and so is not lost: `TestSavingAgainLeavesNoRenamedFilesNameEmptyUnderAFullQuota`. 14497424 reserved room for those too.
-An independent test showed that it then refused a plain rotation of a log that filled 60% of its quota (`save-again-refuses-a-log-rotation-that-fits-its-quota`), so that part is undone. Moving the file back is left to try.
+**A rename** frees no room for a copy. 14497424 reserved some all the same.
+An independent test showed that it then refused a plain rotation of a log that filled 60% of its quota (`save-again-refuses-a-log-rotation-that-fits-its-quota`), so that part is undone.
+Now a forecast adds up what each change would use and free, from the rename to the change that fills its name, and through a chain of renames. If a quota would refuse one of them, the rename is left.
+So are later changes to its paths, which would otherwise go beside the old file, so that a run with room could not finish the sequence. Our first version still made a removal that came before such a rename, and the copy that was put back then blocked the rename for good.
+With quotas, that costs a read for each such rename. A small successor now also waits if a large save before it does not fit.
+
+**Still open** where no forecast shows the refusal: a rule, a colleague's save, or a `.cut-off` copy that takes the room (`TestSavingAgainPutsBackARenamedFileUnderAFullQuota`). The old file is safe under its new name.
+We weighed moving it back, and did not build that. In a rotation it empties the next name instead, and a run with room would have to move the file away again, after others may have used it.
 
 We also weighed holding each removal back until the step that fills its name. A kill between that update and the note of it would let the next run remove the new version.
 
-**Test.** `TestSavingAgainLeavesNoNameEmptyUnderAFullQuota`, whose cases all fail without the reserve, `TestSavingAgainPutsBackWhatMadeWayInVain`, `save-again-removes-a-file-whose-successor-a-quota-refuses`, and the recorder's rule `no-less`.
+**Test.** `TestSavingAgainLeavesNoRenamedFilesNameEmptyUnderAFullQuota`, `TestSavingAgainLeavesNoNameEmptyUnderAFullQuota`, whose cases all fail without the reserve, `TestSavingAgainPutsBackWhatMadeWayInVain`, `save-again-removes-a-file-whose-successor-a-quota-refuses`, and the recorder's rule `no-less`.
