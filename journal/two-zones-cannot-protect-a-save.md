@@ -14,4 +14,7 @@ Waiting for the other only while it answers protects no save that is made during
 The cost: that cluster stops if a second node fails later, which three voters rode out. It also waits for the dead node once the other three have all been stopped, as four of five voters do.
 An independent test showed that it holds only once the fourth node has got its vote. Until then there are three voters, as above. Refusing saves meanwhile would stop a working cluster for a node that was merely added.
 
+**The wait after a restart stays open** (`two-zones-of-two-never-restart-while-one-node-is-dead`). Say A, B and C start from an orderly stop, and D is silent. In another run they had started once since, and A, B and D confirmed a save without C.
+Then D died, and the zone of A and B went back to copies from that stop. The three disks can hold the same logs in both runs, so a mark of an orderly stop proves nothing. Taking the dead node's vote would end the wait, and bring back the loss above. Neither was built.
+
 **Tests.** `two-zones-of-two-nodes-confirm-only-what-both-hold`, which was seen to fail without the fix. `five-nodes-in-two-zones-ride-out-any-two` fails with the attempt. `two-zones-confirm-a-save-that-only-one-holds` is expected to fail.
