@@ -26,11 +26,17 @@ That passed its tests. But an independent test interrupted it, and the node lost
 Detaching those directories first should remove that cause, and was not tried. All nodes do this work at once, on the layers that sweeps trust without a hash, so another slip would cost more than the bug.
 `Backfill` uses that code too, but only at sizes inside a span that it has leapt over, which never were checkpoints of that ledger.
 
-**Fix: the other snapshots** (`ledger/spareblocks.go`). For a snapshot with no copy, each pruning ends by storing in the ledger the very blocks that it rests on, and deleting those that none needs. They are checked against their names, and touch no layer.
+**Fix: the other snapshots** (`ledger/spareblocks.go`). For a snapshot with no copy, each pruning begins by storing in the ledger the very blocks that it rests on, and deleting those that none needs. They are checked against their names, and touch no layer.
 So every node then holds the chain's `Net` tables since that snapshot, which have one record for each changed entry in each link, and fetches each new one. That was not measured.
-**Open:** a block is at risk as before until the next pruning, and on a disk that is nearly full (`TestASnapshotOutlastsARunThatIsLostBeforeItHasSpares`). After a merge in a quiet cluster that can be a whole round.
-The first test below met that gap in 4 runs of 30, and now waits for the pruning. Taking the spares before a link joins the chain would close it, and was not tried.
 `TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks` and `TestSnapshotsOfColdStatesOutlastAllOfColdHistory` fail without the spares.
+
+**Fix: new blocks, before their spares.** A new run or merge was at risk until the next pruning, and the first of those tests met that gap in 4 runs of 30.
+The log changes the chain, so only a link's maker could take spares before it joins. To take them in each checkpoint would make checkpoints, and so saves, wait for the block store. Neither was built.
+Instead a ledger notes the last chain whose spares were complete, under a new key that older ledgers simply lack. It prunes only after it has the next chain's spares. A read that meets a lost block tries the noted chain, and the warm history after it.
+`TestASnapshotOutlastsARunThatIsLostBeforeItHasSpares` and `TestPruningWaitsForTheSparesOfASnapshot` show it. The test that met the gap no longer waits for a pruning.
+
+The cost: while such a block is lost, the node prunes and frees nothing, and its rounds fail and name the snapshots to copy out and remove. That ends when the block is back or they are removed.
+It also ends when the disk is nearly full, since a full disk would stop saves. Such a snapshot is then spoilt. A snapshot of a cold state also has only the usual three copies until its first pruning.
 
 **Fix: `purge`.** Its search goes on past lost history. It cannot then know that no other file had a version first, so it erases only with `--erase-shared`. It cannot know that it found all, so it exits with 1.
 

@@ -96,8 +96,12 @@ func isElsewhere(err error) bool {
 }
 
 // coldRecord decodes the first record from a key on, in the Epochs table of the run that holds a state.
-func coldRecord(h cold.History, size uint64, from []byte, v codec.Value) (k []byte, err error) {
-	run, err := h.Run(size)
+func (l *Ledger) coldRecord(h cold.History, size uint64, from []byte, v codec.Value) (k []byte, err error) {
+	var run cold.Stretch
+	err = l.orSpared(h, size, func(h cold.History) (err error) {
+		run, err = h.Run(size)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +123,7 @@ func (l *Ledger) Header(number uint64) (format.Header, error) {
 		return header, err
 	}
 	var e storedEpoch
-	_, err = coldRecord(h, number+1, key(coldEpoch, number), &e)
+	_, err = l.coldRecord(h, number+1, key(coldEpoch, number), &e)
 	if err == nil && !l.isTrueHeader(&e.Header, number) {
 		err = cmp.Or(l.Err(), errColdLost)
 	}
@@ -136,7 +140,7 @@ func (l *Ledger) storedEpoch(number uint64) (*Epoch, error) {
 	if !isCold {
 		return e, err
 	}
-	e, err = epochIn(h, number)
+	e, err = l.epochIn(h, number)
 	if err == nil && !l.isTrue(e, number) {
 		return nil, cmp.Or(l.Err(), errColdLost)
 	}
@@ -144,9 +148,9 @@ func (l *Ledger) storedEpoch(number uint64) (*Epoch, error) {
 }
 
 // epochIn returns one that the chain holds, unchecked. The first run has the header of the genesis.
-func epochIn(h cold.History, number uint64) (*Epoch, error) {
+func (l *Ledger) epochIn(h cold.History, number uint64) (*Epoch, error) {
 	var stored storedEpoch
-	if _, err := coldRecord(h, max(number, 1), key(coldEpoch, number), &stored); err != nil {
+	if _, err := l.coldRecord(h, max(number, 1), key(coldEpoch, number), &stored); err != nil {
 		return nil, err
 	}
 	e := newEpoch(stored.Header, stored.Counted)
@@ -155,8 +159,8 @@ func epochIn(h cold.History, number uint64) (*Epoch, error) {
 }
 
 // coldTallyBefore returns the last stored tally of at most a size that the chain holds, and its size.
-func coldTallyBefore(h cold.History, size uint64) (tally format.Tally, at uint64, err error) {
-	k, err := coldRecord(h, size, key(coldTally, ^size), &tally)
+func (l *Ledger) coldTallyBefore(h cold.History, size uint64) (tally format.Tally, at uint64, err error) {
+	k, err := l.coldRecord(h, size, key(coldTally, ^size), &tally)
 	return tally, ^numberIn(k, 0), err
 }
 

@@ -294,7 +294,7 @@ func (g *giver) run(s Span, head format.Head, withCold bool) error {
 func (g *giver) epoch(number uint64) (*Epoch, error) {
 	e, err := g.readEpoch(number)
 	if h, isCold := g.of.coldAt(max(number, 1)); err != nil && isCold {
-		return epochIn(h, number)
+		return g.of.epochIn(h, number)
 	}
 	return e, err
 }

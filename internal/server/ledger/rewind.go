@@ -24,12 +24,15 @@ type rewind struct {
 // rewinding calls use with the rewind to a size, and again if pruning has got in its way.
 func (l *Ledger) rewinding(size uint64, use func(*rewind) error) (err error) {
 	for range 3 {
-		var r *rewind
 		h, _ := l.coldAt(size)
-		if r, err = l.rewindThrough(h, size); err == nil {
+		err = l.orSpared(h, size, func(h cold.History) error {
+			r, err := l.rewindThrough(h, size)
+			if err != nil {
+				return err
+			}
 			err = use(r)
-			err = cmp.Or(l.checkKept(r.checkpoint), err)
-		}
+			return cmp.Or(l.checkKept(r.checkpoint), err)
+		})
 		if !errors.Is(err, errPruned) {
 			break
 		}

@@ -122,7 +122,6 @@ func TestASweepSparesTheFilesThatOnlyLostHistoryNames(t *testing.T) {
 
 // See journal/lost-cold-history-spoils-earlier-states.md.
 func TestASnapshotOutlastsARunThatIsLostBeforeItHasSpares(t *testing.T) {
-	openbug.Expect(t)
 	w := newWanderer(t, 0)
 	w.Options.HasRoomForSpares = func() bool { return true }
 	c := newCooler(w)
@@ -138,9 +137,60 @@ func TestASnapshotOutlastsARunThatIsLostBeforeItHasSpares(t *testing.T) {
 	fx.Must(0, c.Checkpoint(unpaced))
 	clear(c.blockStore.blocks)
 	c.Restart()
-	if _, err := c.View(size); errors.Is(err, ledger.ErrLost) {
-		openbug.Shown(t, "the snapshot gives: %v", err)
-	} else if err != nil {
-		t.Fatal(err)
+	if _, err := c.View(size); err != nil {
+		t.Errorf("the snapshot gives: %v", err)
 	}
+}
+
+// loseUnsparedRuns makes a snapshot of a cold state, and then runs and merges with no pruning. It takes away all blocks, and returns them.
+func (c *cooler) loseUnsparedRuns() (size uint64, lost map[format.Hash][]byte) {
+	for range 3 {
+		c.work(false)
+		c.coolAll()
+	}
+	size = 2 + c.rand.Uint64N(c.Size()/2)
+	c.snapshot(0, size)
+	c.coolAll()
+	for range 10 {
+		c.work(false)
+		c.cool(c.Size())
+	}
+	c.limit(ledger.Limits{Horizon: c.Size()})
+	fx.Must(0, c.Checkpoint(unpaced))
+	lost = maps.Clone(c.blockStore.blocks)
+	clear(c.blockStore.blocks)
+	c.Restart()
+	return size, lost
+}
+
+func TestPruningWaitsForTheSparesOfASnapshot(t *testing.T) {
+	seeds(t, 9, func(w *wanderer) {
+		hasRoom := true
+		w.Options.HasRoomForSpares = func() bool { return hasRoom }
+		c := newCooler(w)
+		size, lost := c.loseUnsparedRuns()
+		_, refusal := c.Prune(unpaced)
+		twin := c.Fork(c.Size())
+		defer twin.Close()
+		c.Restart()
+		if !maps.Equal(c.files(size), c.filesIn(twin.Ledger, size)) || refusal == nil {
+			c.t.Fatalf("the snapshot has changed, or pruning does not say that it waits: %v", refusal)
+		}
+
+		switch c.rand.IntN(3) { // each of these ends the wait
+		case 0:
+			hasRoom = false
+		case 1:
+			c.snapshot(0, 0)
+		case 2:
+			maps.Copy(c.blockStore.blocks, lost)
+			c.prune()
+			clear(c.blockStore.blocks)
+			c.Restart()
+			c.checkSnapshots(twin)
+		}
+		if c.prune(); c.HasCooled() {
+			c.t.Error("pruning still waits")
+		}
+	})
 }

@@ -3,18 +3,24 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/cold"
 )
 
 // For a cold snapshot of which it has no copy, a ledger keeps a spare of each block that this rests on.
 // A spare is checked against its name, and one that is absent or bad is sought in the block store. So any may come or go at any time.
+//
+// The log changes the chain before a ledger can take spares of the new blocks. So the ledger also keeps the spared chain:
+// the last one whose spares were complete. Unless the disk is nearly full, Prune deletes no warm history after that chain's end.
 
 func spareKey(h format.Hash) []byte { return append(key(keySpare), h[:]...) }
 
@@ -44,21 +50,54 @@ func (l *Ledger) blocks() BlockFunc {
 	}
 }
 
-// renewSpares fetches those that are lacking, and then deletes those that no snapshot needs.
-func (l *Ledger) renewSpares(pace func() error) error {
+// sparedChain returns the last chain whose spares were complete, from the oldest snapshot that needed them. It may be empty.
+func (l *Ledger) sparedChain() cold.Chain {
+	var chain cold.Chain
+	if read(l.db, key(keySparedChain), &chain) != nil {
+		return nil
+	}
+	return chain
+}
+
+// orSpared calls use with some history that holds a state. If a block of that is gone, it tries the spared chain.
+func (l *Ledger) orSpared(h cold.History, size uint64, use func(cold.History) error) error {
+	err := use(h)
+	if !errors.Is(err, ErrLost) && !errors.Is(err, errPruned) {
+		return err
+	}
+	if h.Chain = l.sparedChain(); h.Holds(size) && use(h) == nil {
+		return nil
+	}
+	return err
+}
+
+// secureSnapshots renews the spares of some cold ones. If it fails, they still need the warm history.
+func (l *Ledger) secureSnapshots(chain cold.Chain, uncopied []uint64, pace func() error) error {
 	if l.options.HasRoomForSpares == nil {
 		return nil
 	}
-	limits, policy := l.savedLimitsAndPolicy()
-	snapshots := limits.coldSnapshots(policy)
-	copied, err := l.withCopies(snapshots)
-	if err != nil {
-		return err
+	err := l.renewSpares(chain, uncopied, pace)
+	if err == nil {
+		return nil
 	}
-	uncopied := slices.DeleteFunc(snapshots, func(size uint64) bool { return isAmong(copied, size) })
+	spared := l.sparedChain()
+	needsWarmHistory := spared.End() < chain.End() && slices.ContainsFunc(uncopied, spared.Holds)
+	if needsWarmHistory && l.options.HasRoomForSpares() {
+		return fmt.Errorf("a snapshot needs this node's history until it has spares of the cold history in its place; "+
+			"if a block stays lost, copy out and remove the snapshots at epochs %v: %w", uncopied, err)
+	}
+	cmp.Or(l.options.Logger, slog.Default()).Warn("this node lacks spares of the cold history that a snapshot rests on", "error", err)
+	if needsWarmHistory { // which must now make room
+		return l.db.Delete(key(keySparedChain), pebble.NoSync)
+	}
+	return nil
+}
+
+// renewSpares fetches those that are lacking, notes the chain as spared, and then deletes those that no snapshot needs.
+func (l *Ledger) renewSpares(chain cold.Chain, uncopied []uint64, pace func() error) error {
 	walk := cold.Walk{
-		History:  cold.History{Chain: limits.chain, Source: unpacking(l.blocks())},
-		Retained: cold.Retained{Horizon: limits.chain.End(), Snapshots: uncopied},
+		History:  cold.History{Chain: chain, Source: unpacking(l.blocks())},
+		Retained: cold.Retained{Horizon: chain.End(), Snapshots: uncopied},
 	}
 	needed := map[string]bool{}
 	var lacksRoom error
@@ -76,7 +115,12 @@ func (l *Ledger) renewSpares(pace func() error) error {
 	if err := walk.All(); err != nil {
 		return err
 	}
-	err = scan(l.db, key(keySpare), func(name, _ []byte) error {
+	if spared := chain.Trimmed(walk.Retained); lacksRoom == nil && !slices.Equal(spared, l.sparedChain()) {
+		if err := l.db.Set(key(keySparedChain), codec.Encode(&spared), pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	err := scan(l.db, key(keySpare), func(name, _ []byte) error {
 		if needed[string(name)] {
 			return nil
 		}

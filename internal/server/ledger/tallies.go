@@ -47,11 +47,11 @@ func (l *Ledger) tallyAt(size uint64) (format.Tally, error) {
 // storedTallyBefore returns the last tally on disk that is of at most a size, and its size.
 func (l *Ledger) storedTallyBefore(size uint64) (format.Tally, uint64, error) {
 	if h, isCold := l.coldAt(size); isCold {
-		return coldTallyBefore(h, size)
+		return l.coldTallyBefore(h, size)
 	}
 	start, err := l.checkpointBefore(size)
 	if h, isCold := l.coldAt(size); isCold { // as in storedBefore
-		return coldTallyBefore(h, size)
+		return l.coldTallyBefore(h, size)
 	}
 	if err != nil {
 		return format.Tally{}, 0, err

@@ -63,16 +63,6 @@ func TestALostBlockOfColdHistoryLeavesSnapshotsReadable(t *testing.T) {
 	}
 }
 
-// awaitSpares ends the making of cold history, and waits for a pruning that knows all of it.
-func (c *coldCluster) awaitSpares() {
-	c.restartWarmFor(time.Hour)
-	last := fx.Must(c.Client("alice").WriteFile(c.ctx, "/busy", nil)).Epoch
-	waitFor(c.ctx, c.t, "a checkpoint has all of the chain", func() bool { return c.Frontend(0).Ledger.Saved() >= last })
-	c.restartWarmFor(time.Hour)
-	fx.Must(c.Client("alice").WriteFile(c.ctx, "/busy", nil))
-	waitFor(c.ctx, c.t, "the node has pruned", func() bool { return c.Frontend(0).Ledger.PrunedTo() > 0 })
-}
-
 func TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks(t *testing.T) {
 	t.Parallel()
 	c := startCold(t, 1, nil)
@@ -80,7 +70,6 @@ func TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks(t *testing.T) 
 	snapshot := fx.Must(alice.ViewAt(c.ctx, c.epochs[0]))
 	fx.Must(0, alice.AddSnapshot(c.ctx, "kept", snapshot))
 	c.awaitCold(0, fx.Must(alice.WriteFile(c.ctx, "/later", nil)).Epoch)
-	c.awaitSpares()
 	c.Stop(0)
 	fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks")))
 	c.Restart(0)
