@@ -57,6 +57,8 @@ type Bucket struct {
 	transport    http.RoundTripper // the client's
 	slots        chan struct{}
 	answers      atomic.Uint64
+
+	knownUnlisted atomic.Pointer[string] // see unlisted
 }
 
 // New checks c. It does not contact the store, which may be down for now.
@@ -142,6 +144,11 @@ func (b *Bucket) statBlock(ctx context.Context, key string) (minio.ObjectInfo, e
 // list visits the keys that start with prefix, in order.
 func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.ObjectInfo) error) error {
 	const pageSize = 1000
+	unlisted, err := b.unlisted(ctx)
+	if err != nil {
+		return err
+	}
+	prefix = strings.TrimPrefix(prefix, unlisted)
 	for after := ""; ; {
 		var page []minio.ObjectInfo
 		err := b.do(ctx, func(ctx context.Context) error {
@@ -155,7 +162,9 @@ func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.Objec
 			return ctx.Err() // a listing that is cut short ends without a word
 		})
 		for i := 0; i < len(page) && err == nil; i++ {
-			err, after = visit(page[i]), page[i].Key
+			after = page[i].Key
+			page[i].Key = unlisted + after
+			err = visit(page[i])
 		}
 		if err != nil || len(page) < pageSize {
 			return err

@@ -57,9 +57,13 @@ func (b *Bucket) KeepsDeleted(ctx context.Context) bool {
 	if versioning, err := b.client.GetBucketVersioning(ctx, b.name); err != nil || !versioning.Enabled() {
 		return false
 	}
+	unlisted, err := b.unlisted(ctx)
+	if err != nil {
+		return true
+	}
 	rules, err := b.client.GetBucketLifecycle(ctx, b.name)
 	return err != nil || !slices.ContainsFunc(rules.Rules, func(r lifecycle.Rule) bool {
-		prefix := r.Prefix + r.RuleFilter.Prefix + r.RuleFilter.And.Prefix // a rule has one of them at most
+		prefix := unlisted + r.Prefix + r.RuleFilter.Prefix + r.RuleFilter.And.Prefix // a rule has one of them at most
 		coversAll := strings.HasPrefix(b.key("blocks", ""), prefix) && strings.HasPrefix(b.key("trash", ""), prefix)
 		filter, expiry := r.RuleFilter, r.NoncurrentVersionExpiration
 		byTag := !filter.Tag.IsEmpty() || len(filter.And.Tags) > 0

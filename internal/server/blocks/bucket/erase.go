@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 
@@ -44,8 +45,13 @@ func (b *Bucket) hasVersions(ctx context.Context) (has bool, err error) {
 
 // eraseVersions deletes what a plain delete has only hidden, of the keys that start with prefix.
 func (b *Bucket) eraseVersions(ctx context.Context, prefix string) error {
+	unlisted, err := b.unlisted(ctx)
+	if err != nil {
+		return err
+	}
+	prefix = strings.TrimPrefix(prefix, unlisted)
 	var versions []minio.ObjectInfo
-	err := b.do(ctx, func(ctx context.Context) error {
+	err = b.do(ctx, func(ctx context.Context) error {
 		versions = nil // of a try that was refused
 		for v := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true, WithVersions: true}) {
 			if v.Err != nil {
