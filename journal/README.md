@@ -667,6 +667,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A large layer had to fit in one batch](a-large-layer-had-to-fit-in-one-batch.md)
 - [A late rename replaced a newer save](a-late-rename-replaced-a-newer-save.md)
 - [A later holder adopted a worker's late page](a-later-holder-adopted-a-late-page.md)
+- [A prefix with a leading slash blinded listings on MinIO](a-leading-slash-blinded-listings-on-minio.md)
 - [A lease answered before an update was settled](a-lease-answered-before-an-update-was-settled.md)
 - [The modes for builds gave `ESTALE` below a directory with its own readers](a-leased-directory-had-no-zone.md)
 - [A long read never learnt of new nodes](a-long-read-never-learnt-of-new-nodes.md)
@@ -849,6 +850,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A rewrite beside an append failed with ESTALE](rewrite-beside-an-append-fails-with-estale.md)
 - [A rewrite vanished for another machine's edit of one byte](rewrite-vanishes-for-anothers-one-byte-edit.md)
 - [A rewrite with O_APPEND published an empty file](rewrite-with-o-append-publishes-an-empty-file.md)
+- [`--save-again` called its own write somebody else's](save-again-called-its-own-write-anothers.md)
 - [`--save-again` dropped a file's mode](save-again-dropped-a-files-mode.md)
 - [`--save-again` put every rewrite beside its file](save-again-put-every-rewrite-beside-its-file.md)
 - [`--save-again` would not rename a directory that held its own `.cut-off` copy](save-again-was-blocked-by-its-own-copies.md)

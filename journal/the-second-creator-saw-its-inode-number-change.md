@@ -1,6 +1,6 @@
 # The second creator of a file saw its inode number change
 
-Date: 2027-01-09. Status: fixed in part.
+Date: 2027-01-09. Status: fixed in part, and still open.
 
 **Found by** an independent test of the mount. Two machines opened one new SQLite database, and the later one's connection was read-only for good.
 
