@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
@@ -37,4 +38,20 @@ func TestASlowClockProlongsNoTokenWhileANodeIsDown(t *testing.T) {
 	if _, err := job.WriteFile(job.ctx, "/build/out/late", nil); err == nil {
 		t.Error("a job has saved a file after its token's time was up")
 	}
+}
+
+// The nodes see the same as in the test above. See journal/one-fast-clock-ends-tokens-while-a-node-is-down.md.
+func TestAFastClockEndsNoTokenWhileANodeIsDown(t *testing.T) {
+	openbug.Expect(t)
+	cluster, _, bob, token := startForJobs(t, 3)
+	workWhileDatesAreTold := func() {
+		job := bob.job(token)
+		for began := time.Now(); time.Since(began) < 4*time.Second; {
+			job.apply(job.file("/build/out/f", "built"))
+		}
+	}
+	workWhileDatesAreTold()
+	cluster.Stop(1)
+	cluster.SetNodeClock(0, 2*time.Hour)
+	workWhileDatesAreTold()
 }

@@ -1,0 +1,9 @@
+# One fast clock ends tokens while a node is down
+
+Date: 2027-01-09. Status: open.
+
+**Found by** an independent test of the core. One node of three was down, and another's clock then jumped a day ahead. Both nodes told every job that its token had expired, with an hour to go.
+
+**Cause.** In `peerDates.agreed`, a silent node keeps its lag behind the latest clock, and so follows one that jumps. That [was chosen](one-slow-clock-lets-an-expired-token-write.md) so that a node whose clocks stood still prolongs no token.
+
+**Test.** `TestAFastClockEndsNoTokenWhileANodeIsDown`.
