@@ -169,6 +169,7 @@ func (b *outgoing) stray() bool { return b.answered && !b.awaited && b.uploaded 
 func (s *Store) dispatch(batch []*outgoing, strays bool) error {
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(requestsAtOnce)
+	var due []*outgoing
 	for _, b := range batch {
 		switch {
 		case b.kept > 0 && b.uploaded >= b.kept:
@@ -181,12 +182,18 @@ func (s *Store) dispatch(batch []*outgoing, strays bool) error {
 			})
 		case b.leave, b.stray() && (!strays || s.fresh(b)):
 		case s.pace(ctx, b.Size+readCost) == nil:
+			due = append(due, b)
 			group.Go(func() error { return s.send(ctx, b) })
 		}
 	}
 	err := group.Wait()
 	if err != nil {
 		s.remote.failing.Store(true)
+	}
+	due = slices.DeleteFunc(due, func(b *outgoing) bool { return b.gone })
+	if len(due) > 0 && s.shouldDelegate(err) && s.delegateOffload(due) == nil {
+		s.Logger.Warn("this node cannot use the object store, so another has uploaded its blocks", "error", err)
+		err = nil
 	}
 	return errors.Join(err, s.ctx.Err())
 }
