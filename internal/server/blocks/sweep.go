@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Sweep frees this node's share of the garbage: the blocks that are not live,
@@ -47,6 +48,9 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 	}
 	if err != nil {
 		return err
+	}
+	if !s.fits(wire.MaxRequest) {
+		return diskError(s.disk.CompactTightly(ctx, s.pace))
 	}
 	return diskError(s.disk.Compact(ctx, s.pace))
 }

@@ -58,19 +58,29 @@ func (s *Store) Drop(h format.Hash, unusedAfter time.Time) (dropped bool) {
 // most three bytes are copied for each that is freed. It calls pace with the
 // size of each block before it copies it. A pack whose blocks do not fit on the disk is left for later.
 func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) error) error {
+	return s.compact(ctx, 4, pace)
+}
+
+// CompactTightly is Compact for a full disk: a thirty-second of garbage is enough.
+func (s *Store) CompactTightly(ctx context.Context, pace func(context.Context, int) error) error {
+	return s.compact(ctx, 32, pace)
+}
+
+// compact rewrites the packs in which at least one byte in oneIn is garbage.
+func (s *Store) compact(ctx context.Context, oneIn uint32, pace func(context.Context, int) error) error {
 	s.compacting.Lock()
 	defer s.compacting.Unlock()
 	if s.closed {
 		return errClosed
 	}
-	err := s.compactOnce(ctx, pace)
+	err := s.compactOnce(ctx, oneIn, pace)
 	if errors.Is(err, syscall.ENOSPC) { // others took the room meanwhile, and the unfinished copy is garbage
-		err = s.compactOnce(ctx, pace)
+		err = s.compactOnce(ctx, oneIn, pace)
 	}
 	return err
 }
 
-func (s *Store) compactOnce(ctx context.Context, pace func(context.Context, int) error) error {
+func (s *Store) compactOnce(ctx context.Context, oneIn uint32, pace func(context.Context, int) error) error {
 	kept := map[*file]uint32{}
 	for _, f := range s.allFiles() {
 		rows, err := s.rows(f)
@@ -84,7 +94,7 @@ func (s *Store) compactOnce(ctx context.Context, pace func(context.Context, int)
 				live += headerSize + r.size
 			}
 		}
-		if live <= all-all/4 {
+		if live <= all-all/oneIn {
 			kept[f] = live
 		}
 	}
