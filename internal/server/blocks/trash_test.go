@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
@@ -116,4 +117,25 @@ func TestABlockInATrashOutlivesItsNode(t *testing.T) {
 	c.stop(n)
 	store.SetQuota(0)
 	c.eventually("the bucket has the block", func() bool { return len(store.Keys("blocks/")) == 1 })
+}
+
+// See journal/a-former-sweepers-trash-is-never-emptied.md.
+func TestTheTrashOfANodeThatHasLeftIsEmptied(t *testing.T) {
+	openbug.Expect(t)
+	for _, owner := range []format.NodeID{0, 7} { // the first is the control
+		store, config := memorys3.Start(t)
+		c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+		blocks, names := someBlocks(1, 1000)
+		c.must(c.nodes[0].remote.PutBack(c.ctx, names[0], blocks[0], owner))
+		for range 3 {
+			c.sweep(nothingLives, age())
+		}
+		switch left := store.Keys("trash/"); {
+		case len(left) == 0:
+		case owner == c.nodes[0].ID:
+			t.Fatalf("the node's own trash still has %v", left)
+		default:
+			openbug.Shown(t, "three sweeps have left %v", left)
+		}
+	}
 }
