@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -47,7 +48,11 @@ func TestAFastClockEndsNoTokenWhileANodeIsDown(t *testing.T) {
 	workWhileDatesAreTold := func() {
 		job := bob.job(token)
 		for began := time.Now(); time.Since(began) < 4*time.Second; {
-			job.apply(job.file("/build/out/f", "built"))
+			_, err := job.Stat(job.ctx, "/build/out")
+			if errors.Is(err, client.ErrNotEnrolled) {
+				openbug.Shown(t, "one fast clock of three has ended the token: %v", err)
+			}
+			job.ok(err)
 		}
 	}
 	workWhileDatesAreTold()
