@@ -1,7 +1,6 @@
 #!/bin/bash
 # A sole node confirms a save and crashes within a second, and one bit of that record flips. The node must keep the save, or say that
 # its log is damaged. It must not serve an older history in silence. CONTROL=1 flips no bit.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 found 0; start 0; ready 0; save first; echo confirmed | ada put - /last || bug "cannot save"; crash 0
 [ -n "$CONTROL" ] || python3 - $T/n0/data/log <<'P' || exit 2

@@ -62,8 +62,15 @@ func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
 	start := min(s.start, len(data))
 	rest := data[start:]
 	synced := start // all before it is known to have reached the disk
+	tooLargeToMend := false
 	for {
 		r, ok := parse(rest, s.salt)
+		if !ok && !provesDamage(rest, s.salt) { // it would pass for a torn write
+			r, ok = unflip(rest, s.salt)
+			if tooLargeToMend = len(r.body) > maxMended; tooLargeToMend {
+				break
+			}
+		}
 		if !ok || l.serial > 0 && r.serial != l.serial+1 {
 			break
 		}
@@ -77,7 +84,7 @@ func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
 		s.mark, l.serial = max(s.mark, mark), r.serial
 		rest = rest[headerSize+len(r.body):]
 	}
-	if provesDamage(rest, s.salt) {
+	if tooLargeToMend || provesDamage(rest, s.salt) {
 		if err := l.SetDamaged(true); err != nil {
 			return err
 		}

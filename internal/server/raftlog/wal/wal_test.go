@@ -80,9 +80,41 @@ func TestFlippedBit(t *testing.T) {
 		for at := range data {
 			flipped := bytes.Clone(data)
 			flipped[at] ^= 1 << (at % 8)
-			// Without a later record from after a sync, it could be a torn write.
-			expect(t, name, flipped, at/recordSize, synced && at < 2*recordSize)
+			if synced && at < 2*recordSize { // a later record proves the damage
+				expect(t, name, flipped, at/recordSize, true)
+			} else {
+				expect(t, name, flipped, 3, false)
+			}
 		}
+	}
+}
+
+func TestOnlyAFlippedBitIsMendedInTheLastRecord(t *testing.T) {
+	flip := func(data []byte) { data[1000] ^= 4 }
+	for name, c := range map[string]struct {
+		body    []byte
+		spoil   func(data []byte)
+		records int
+		damaged bool
+	}{
+		"a bit":                     {body(1, maxMended), flip, 1, false},
+		"a bit of a large record":   {body(1, maxMended+1), flip, 0, true},
+		"its first sector is lost":  {body(1, 2000), func(data []byte) { clear(data[:512]) }, 0, false},
+		"a middle sector is lost":   {body(1, 2000), func(data []byte) { clear(data[512:1024]) }, 0, false},
+		"its last sector is lost":   {body(1, 2000), func(data []byte) { clear(data[1536:]) }, 0, false},
+		"a sector has old contents": {body(1, 2000), func(data []byte) { copy(data[512:], body(7, 512)) }, 0, false},
+		"torn, and one bit off":     {append(body(1, 1515), body(0, 100)...), flip, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, _ := open(t, t.TempDir())
+			must(t, l.Append(c.body, 1, false))
+			must(t, l.Close())
+			path := l.path(l.segments[0])
+			data, err := os.ReadFile(path)
+			must(t, err)
+			c.spoil(data)
+			expect(t, filepath.Base(path), data, c.records, c.damaged)
+		})
 	}
 }
 
