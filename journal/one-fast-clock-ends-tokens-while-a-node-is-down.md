@@ -6,4 +6,8 @@ Date: 2027-01-09. Status: open.
 
 **Cause.** In `peerDates.agreed`, a silent node keeps its lag behind the latest clock, and so follows one that jumps. That [was chosen](one-slow-clock-lets-an-expired-token-write.md) so that a node whose clocks stood still prolongs no token.
 
+**Tried and undone.** A silent node counted by its last date, plus the time since. The new test passed. But `TestASlowClockProlongsNoTokenWhileANodeIsDown`, given a second for the nodes to hear each other, waited 40 s in vain for its refusal.
+Both tests stop one node and put another two hours ahead, and they ask for opposite answers. The third node cannot tell whether its own clocks stood still or its peer's jumped.
+A token that ends early gives an error, and one that is prolonged gives none, so the rule stays.
+
 **Test.** `TestAFastClockEndsNoTokenWhileANodeIsDown`.
