@@ -1,7 +1,6 @@
 #!/bin/bash
 # A node of two is given a mistyped address. The manual says: "If the address was mistyped, run the command again with the right
 # one." That must work, or the first command must be refused. CONTROL=1 has three nodes.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 nodes="0 1"; [ -z "$CONTROL" ] || nodes="0 1 2"
 found $nodes; start $nodes; ready $nodes; save first

@@ -48,6 +48,9 @@ type peer struct {
 	fence          position // the latest that this node has given it
 	polledInTerm   uint64   // the last term in which it asked after this node had stepped down
 
+	reached  *format.Node // its record when a link last got through: see move.go
+	wentBack bool         // a link may be using that, though it has moved
+
 	holdUntil int // the tick until which the entries after its snapshot are kept for it
 
 	delays     recentDelays // what it would add as the leader: see delay.go
@@ -119,9 +122,13 @@ func newPeer(n format.Node) *peer {
 func (p *peer) update(n format.Node) {
 	old := p.node.Swap(&n)
 	if old.Addr != n.Addr || old.Key != n.Key {
-		p.control.disconnect()
-		p.bulk.disconnect()
+		p.disconnect()
 	}
+}
+
+func (p *peer) disconnect() {
+	p.control.disconnect()
+	p.bulk.disconnect()
 }
 
 func (k *link) disconnect() {
@@ -181,14 +188,18 @@ func (k *link) take() (ms messages, size int) {
 
 func (p *peer) dialPatience() time.Duration { return dialTimeout << p.slowHandshakes.Load() }
 
-// dial gives more time next to a peer that is there but slow. One that cannot be reached
-// gets none, as a new attempt notices a mended network sooner than TCP's retries do.
 func (l *Log) dial(p *peer, s wire.Service) (connection, error) {
+	return l.dialAt(p, p.node.Load(), s)
+}
+
+// dialAt gives more time next to a peer that is there but slow. One that cannot be reached
+// gets none, as a new attempt notices a mended network sooner than TCP's retries do.
+func (l *Log) dialAt(p *peer, at *format.Node, s wire.Service) (connection, error) {
 	began := l.host.now()
 	slowness := p.slowHandshakes.Load()
 	ctx, cancel := l.host.withTimeout(l.ctx, p.dialPatience())
 	defer cancel()
-	conn, err := l.host.dial(ctx, p.node.Load(), s)
+	conn, err := l.host.dial(ctx, at, s)
 	switch {
 	case errors.Is(err, wire.ErrSlowHandshake):
 		p.slowHandshakes.Store(min(slowness+1, maxSlowHandshakes))
@@ -204,7 +215,7 @@ func (l *Log) linkLoop(p *peer, k *link) {
 		k.mu.Lock()
 		k.hangUp = hangUp
 		k.mu.Unlock()
-		if conn, err := l.dial(p, k.service); err == nil {
+		if conn, err := l.dialLink(ctx, p, k); err == nil {
 			k.wake.raise()
 			l.writeLink(ctx, k, conn)
 		}
