@@ -24,6 +24,8 @@ const (
 	secondLookAfter = time.Second
 	// More short blocks than this are no stragglers, and get no second look.
 	maxStragglers = 1 << 14
+	// maxWalks bounds the walks of one count. Each gets one level further below index blocks that had to be rescued.
+	maxWalks = 6
 )
 
 // A result is that of one count.
@@ -79,7 +81,18 @@ type tally struct {
 	damaged     blockSet // those of them that had only bad copies
 }
 
-func (c *Census) count(ctx context.Context) (*result, error) {
+// isIncomplete reports whether an index block has turned up after the walk had passed it.
+func (t *tally) isIncomplete() bool {
+	for h := range t.unread.known {
+		if !t.lost.has(h) {
+			return true
+		}
+	}
+	return false
+}
+
+// walk goes once over all blocks.
+func (c *Census) walk(ctx context.Context) (*tally, error) {
 	counter, err := c.Blocks.NewCounter(ctx)
 	if err != nil {
 		return nil, err
@@ -96,17 +109,25 @@ func (c *Census) count(ctx context.Context) (*result, error) {
 	if err := t.add(ctx, nil, 0); err != nil {
 		return nil, err
 	}
-	if err := t.lookAgain(ctx); err != nil {
+	return t, t.lookAgain(ctx)
+}
+
+func (c *Census) count(ctx context.Context) (*result, error) {
+	t, err := c.walk(ctx)
+	for walks := 1; err == nil && t.isIncomplete() && walks < maxWalks; walks++ {
+		t, err = c.walk(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
-	r := &result{BlockCount: wire.BlockCount{Short: t.short.size(), Leaving: counter.Leaving()}}
+	r := &result{BlockCount: wire.BlockCount{Short: t.short.size(), Leaving: t.counter.Leaving()}}
 	if t.lost.size() > 0 {
 		if err := c.nameLost(ctx, t, r); err != nil {
 			return nil, err
 		}
 	}
-	r.Absent = counter.Absent()
-	r.members = counter.Members()
+	r.Absent = t.counter.Absent()
+	r.members = t.counter.Members()
 	r.inOneZone = t.inOneZone.size()
 	r.ended = time.Now()
 	return r, nil
