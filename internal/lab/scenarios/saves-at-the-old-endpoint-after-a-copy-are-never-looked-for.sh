@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A store is moved by the book, but the node is first started with its old endpoint by mistake, and confirms a save.
 # Once the endpoint is corrected, it must find that block in the old store. CONTROL=1 leaves the mistake out.
-# Open bug: expected to fail.
 . "$(dirname "$0")/s3.bash"
 store 9000; store 9001; found 0; use_store 0 9000 fs 1; start 0; ready 0; save early; stop 0
 for key in $(objects 9000 fs/); do s3 9000 $key >$T/object && s3 9001 $key -X PUT --data-binary @$T/object || exit 2; done

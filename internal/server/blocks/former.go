@@ -20,12 +20,13 @@ import (
 
 // The first node to get S3 has no other to compare its settings with, and may confirm saves into the wrong place.
 // So a node remembers each place that it has used, and looks there for a block that is nowhere else. A count then puts it back.
-// It also leaves a stamp in each, by which it knows a store that has only moved.
+// It also leaves a new stamp there after each start, by which it knows a store that has only moved.
 
 type place struct {
 	Bucket, Prefix string
 	Endpoint       string        // if empty, the present one
 	Node           format.NodeID // since an endpoint may mean another store on another machine
+	Start          uint64        `json:",omitempty"` // how many earlier starts of the node have used the place
 }
 
 // record returns the place as it is kept on disk. Its hash names the stamp.
@@ -43,10 +44,10 @@ type formerPlace struct {
 type places struct {
 	former     []formerPlace
 	recording  sync.Mutex
-	hasPresent atomic.Bool
+	hasPresent atomic.Bool // since this start or an earlier one
+	present    place       // as this start records it
+	isStamped  atomic.Bool // since this start
 }
-
-func (s *Store) presentPlace() place { return place{s.S3.Bucket, s.S3.Prefix, s.S3.Endpoint, s.Self} }
 
 const placesFolder = "places"
 
@@ -75,12 +76,14 @@ func (s *Store) loadPlaces() (_ *places, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, records.Close()) }()
-	used := new(places)
-	for info := range records.All() {
-		var p place
-		if data, _ := records.Get(info.Hash); json.Unmarshal(data, &p) != nil {
-			continue
-		}
+	used := &places{present: place{Bucket: s.S3.Bucket, Prefix: s.S3.Prefix, Endpoint: s.S3.Endpoint, Node: s.Self}}
+	starts := lastStarts(records)
+	if last, wasUsed := starts[used.present]; wasUsed {
+		used.hasPresent.Store(true)
+		used.present.Start = last + 1
+	}
+	for p, last := range starts {
+		p.Start = last
 		p.Endpoint = cmp.Or(p.Endpoint, s.S3.Endpoint)
 		config := s.S3.Config
 		config.Endpoint, config.Bucket, config.Prefix = p.Endpoint, p.Bucket, p.Prefix
@@ -95,33 +98,56 @@ func (s *Store) loadPlaces() (_ *places, err error) {
 			"endpoint", p.Endpoint, "bucket", p.Bucket, "prefix", p.Prefix, "folder", s.placesDir())
 		used.former = append(used.former, formerPlace{p, b})
 	}
-	used.hasPresent.Store(records.Has(s.presentPlace().record().Hash))
 	return used, nil
+}
+
+// lastStarts returns the highest Start that is recorded for each place.
+func lastStarts(records *pack.Store) map[place]uint64 {
+	starts := map[place]uint64{}
+	for info := range records.All() {
+		var p place
+		if data, _ := records.Get(info.Hash); json.Unmarshal(data, &p) != nil {
+			continue
+		}
+		start := p.Start
+		p.Start = 0
+		starts[p] = max(starts[p], start)
+	}
+	return starts
+}
+
+// save replaces the record of the start before.
+func (p place) save(ctx context.Context, records *pack.Store) error {
+	if err := records.Put([]pack.Block{p.record()}); err != nil || p.Start == 0 {
+		return err
+	}
+	p.Start--
+	return removeForGood(ctx, records, p.record().Hash)
 }
 
 // recordPlace stamps the store first, so that the node remembers none that it has never reached.
 func (s *Store) recordPlace(ctx context.Context) error {
 	used := s.remote.places
-	if used.hasPresent.Load() {
+	if used.isStamped.Load() {
 		return nil
 	}
-	present := s.presentPlace().record()
-	if err := s.remote.AddStamp(ctx, present.Hash); err != nil {
+	if err := s.remote.AddStamp(ctx, used.present.record().Hash); err != nil {
 		return err
 	}
 	used.recording.Lock()
 	defer used.recording.Unlock()
-	if used.hasPresent.Load() {
+	if used.isStamped.Load() {
 		return nil
 	}
 	records, err := pack.Open(s.fs, s.placesDir())
 	if err == nil {
-		err = errors.Join(records.Put([]pack.Block{present}), records.Close())
+		err = errors.Join(used.present.save(ctx, records), records.Close())
 	}
 	if err != nil { // uploads must go on, as they are what empties a full disk
 		s.Logger.Warn("cannot record this node's endpoint, bucket and prefix", "error", err)
 	}
-	used.hasPresent.Store(err == nil)
+	used.hasPresent.CompareAndSwap(false, err == nil)
+	used.isStamped.Store(used.hasPresent.Load())
 	return nil
 }
 

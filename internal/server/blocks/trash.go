@@ -31,10 +31,14 @@ func (t *localTrash) Add(h format.Hash, block []byte) error {
 	return nil
 }
 
-// Remove compacts at once, or a restart would bring the block back.
 func (t *localTrash) Remove(ctx context.Context, h format.Hash) error {
-	t.Drop(h, time.Now().Add(pack.TickLength))
-	return t.Compact(ctx, func(context.Context, int) error { return nil })
+	return removeForGood(ctx, t.Store, h)
+}
+
+// removeForGood compacts at once, or a restart would bring the block back.
+func removeForGood(ctx context.Context, from *pack.Store, h format.Hash) error {
+	from.Drop(h, time.Now().Add(pack.TickLength))
+	return from.Compact(ctx, func(context.Context, int) error { return nil })
 }
 
 // restoreTrash puts what a sweep has left in the local trash back in the object store.
