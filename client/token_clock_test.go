@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
@@ -37,4 +39,24 @@ func TestASlowClockProlongsNoTokenWhileANodeIsDown(t *testing.T) {
 	if _, err := job.WriteFile(job.ctx, "/build/out/late", nil); err == nil {
 		t.Error("a job has saved a file after its token's time was up")
 	}
+}
+
+// The nodes see the same as in the test above. See journal/one-fast-clock-ends-tokens-while-a-node-is-down.md.
+func TestAFastClockEndsNoTokenWhileANodeIsDown(t *testing.T) {
+	openbug.Expect(t)
+	cluster, _, bob, token := startForJobs(t, 3)
+	workWhileDatesAreTold := func() {
+		job := bob.job(token)
+		for began := time.Now(); time.Since(began) < 4*time.Second; {
+			_, err := job.Stat(job.ctx, "/build/out")
+			if errors.Is(err, client.ErrNotEnrolled) {
+				openbug.Shown(t, "one fast clock of three has ended the token: %v", err)
+			}
+			job.ok(err)
+		}
+	}
+	workWhileDatesAreTold()
+	cluster.Stop(1)
+	cluster.SetNodeClock(0, 2*time.Hour)
+	workWhileDatesAreTold()
 }
