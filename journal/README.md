@@ -582,6 +582,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 
 - [A heap that seemed to grow with the number of jobs](a-heap-that-seemed-to-grow-with-jobs.md)
 - [One list of promises](one-list-of-promises.md)
+- [The campaign and all recorders, at 6944dbc0](the-last-check-after-c5aac43.md)
 - [The recorders' rule of patience contradicts the promise on rewrites](patience-contradicts-the-promise-on-rewrites.md)
 - [A review of the tests that changed after 764f3a3, and of open bugs](reviewing-the-tests-that-changed-after-764f3a3.md)
 - [A review of the tests that changed after 939509c, and of open bugs](reviewing-the-tests-that-changed-after-939509c.md)
@@ -593,6 +594,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 ### Bugs that are open, wholly or in part
 
 - [A failed attempt to add a reader left his key in use](a-failed-attempt-left-a-key-in-use.md)
+- [A former sweeper's trash is never emptied](a-former-sweepers-trash-is-never-emptied.md)
 - [A holder's own mapped write was dropped as late](a-holders-mapped-write-was-dropped-as-late.md)
 - [A lost lock dropped a bystander's writes](a-lost-lock-drops-a-bystanders-writes.md)
 - [A node cannot trust the successors of all its peers](a-node-cannot-trust-the-successors-of-all-its-peers.md)
@@ -614,17 +616,22 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A holder's second descriptor loses its write to the first](holders-second-descriptor-loses-its-write-to-the-first.md)
 - [The largest requests exceed a small node's memory](largest-requests-exceed-a-small-nodes-memory.md)
 - [Lost cold history spoils earlier states](lost-cold-history-spoils-earlier-states.md)
+- [A move in a busy cluster of two applies, and exits with 3](move-in-a-busy-cluster-of-two-is-applied-and-exits-with-3.md)
 - [Some forks raise no alarm, and some stolen keys raise a false one](notes-that-a-thief-could-have-written.md)
+- [One fast clock ends tokens while a node is down](one-fast-clock-ends-tokens-while-a-node-is-down.md)
 - [put succeeds with half a download](put-succeeds-with-half-a-download.md)
 - [A rewrite fails for a stranger's lock](rewrite-fails-for-a-strangers-lock.md)
+- [`--save-again` charges a colleague's file to its own user](save-again-charges-a-colleagues-file-to-its-users-quota.md)
+- [`--save-again` empties a name for a staged directory](save-again-empties-a-name-for-a-staged-directory.md)
 - [`--save-again` left a name empty that both histories had filled](save-again-left-a-cleared-name-empty.md)
-- [Saves at an old endpoint, after its store was copied, are not looked for](saves-at-an-old-endpoint-are-not-looked-for.md)
+- [`--save-again` refuses to move a directory out of its quota](save-again-refuses-to-archive-a-directory-out-of-its-quota.md)
 - [Any signal failed a call from outside the mount's PID namespace](signals-of-callers-out-of-sight.md)
 - [A stat missed another machine's append beside an unsaved write](stat-missed-an-append-beside-an-unsaved-write.md)
 - [The model of contents was relaxed](the-model-of-contents-was-relaxed.md)
 - [The second creator of a file saw its inode number change](the-second-creator-saw-its-inode-number-change.md)
 - [Two demands on open files are open again](two-demands-on-open-files-are-open-again.md)
 - [Two zones cannot protect a save](two-zones-cannot-protect-a-save.md)
+- [An unlock fails though its change was saved](unlock-fails-though-its-change-was-saved.md)
 - [An unsaved rewrite hid another machine's saves](unsaved-rewrite-hides-anothers-append.md)
 
 ### Bugs that are fixed
@@ -641,6 +648,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A claim refused the present root key](a-claim-refused-the-present-root-key.md)
 - [A clock that was seconds fast swept live blocks](a-clock-seconds-fast-swept-live-blocks.md)
 - [A close waited for as long as the home was full](a-close-waited-for-room-in-the-home.md)
+- [A count ended above a rescued index block](a-count-ended-above-a-rescued-index.md)
 - [A restart of the mount uncovered a private file in silence](a-cover-ended-with-its-mount.md)
 - [One damaged file of a backup's ledger stopped the whole restore](a-damaged-file-kept-a-ledger-from-opening.md)
 - [A dead node's blocks got no new copy while S3 was down](a-dead-nodes-blocks-waited-for-s3.md)
@@ -653,6 +661,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A distant waiter never got a busy lock](a-distant-waiter-never-got-a-busy-lock.md)
 - [A draining leader ordered nothing](a-draining-leader-ordered-nothing.md)
 - [A dry run promised a refused deletion](a-dry-run-promised-a-refused-deletion.md)
+- [A flipped bit passed for a torn write](a-flipped-bit-passed-for-a-torn-write.md)
 - [A former reader kept his lock for ever](a-former-reader-kept-his-lock.md)
 - [A full disk kept other nodes from draining](a-full-disk-kept-other-nodes-from-draining.md)
 - [A full disk under the key went unreported](a-full-disk-under-the-key-went-unreported.md)
@@ -674,6 +683,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A look at a job's folder without its token lost its deferred files](a-look-without-the-token-drops-a-jobs-deferred-files.md)
 - [A loss of deferred changes was forgotten after a kill](a-loss-ended-with-its-mount.md)
 - [A mistyped move locked everybody out](a-mistyped-move-locked-everybody-out.md)
+- [A mistyped move stopped a cluster of two](a-mistyped-move-stopped-a-cluster-of-two.md)
 - [A mount cut off a cache's requests](a-mount-cut-off-a-caches-requests.md)
 - [A mount finished no change of keys](a-mount-finished-no-change-of-keys.md)
 - [A mount in an outage ended a job's cache](a-mount-in-an-outage-ended-a-jobs-cache.md)
@@ -686,6 +696,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [An open new file vanished when another machine moved its directory](a-new-file-vanished-from-a-moved-directory.md)
 - [A newer root key opened no directory](a-newer-root-key-opened-no-directory.md)
 - [A node could not start on a full disk](a-node-could-not-start-on-a-full-disk.md)
+- [A node that was cut off from S3 kept the others from being ready](a-node-cut-from-s3-kept-the-others-unready.md)
 - [A node ignored `MemoryHigh=`](a-node-ignored-memory-high.md)
 - [A node started without its S3](a-node-started-without-its-s3.md)
 - [A node that filled its disk while catching up did not say that the history had no room](a-node-that-filled-its-disk-catching-up-did-not-say-so.md)
@@ -854,11 +865,13 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`--save-again` dropped a file's mode](save-again-dropped-a-files-mode.md)
 - [`--save-again` put every rewrite beside its file](save-again-put-every-rewrite-beside-its-file.md)
 - [`--save-again` would not rename a directory that held its own `.cut-off` copy](save-again-was-blocked-by-its-own-copies.md)
+- [Saves at an old endpoint, after its store was copied, are not looked for](saves-at-an-old-endpoint-are-not-looked-for.md)
 - [Saving again brought back a purged secret](saving-again-brought-back-a-purged-secret.md)
 - [Saving again emptied a file](saving-again-emptied-a-file.md)
 - [Saving again left a closed directory open](saving-again-left-a-closed-directory-open.md)
 - [Saving again removed the wrong file](saving-again-removed-the-wrong-file.md)
 - [Saving again waited for a dead node](saving-again-waited-for-a-dead-node.md)
+- [Scattered garbage kept a disk full](scattered-garbage-kept-a-disk-full.md)
 - [Slow commits kept devices from their keys](slow-commits-kept-devices-from-their-keys.md)
 - [A slow disk took a node far past its memory](slow-disk-takes-a-node-far-past-its-memory.md)
 - [Slow nodes drowned in handshakes after a pause](slow-nodes-drown-in-handshakes-after-a-pause.md)

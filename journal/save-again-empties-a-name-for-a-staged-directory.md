@@ -1,0 +1,9 @@
+# `--save-again` empties a name for a staged directory
+
+Date: 2027-01-09. Status: open.
+
+**Found by** an independent test of the forecast of quotas. Under a tight quota, `mv site site.old; mv /stage site` leaves `site` empty.
+
+**Cause, by reading.** The forecast counts a moved directory without its contents. No fix has been tried.
+
+**Test.** `save-again-empties-a-name-for-a-staged-directory` is expected to fail.
