@@ -594,6 +594,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 ### Bugs that are open, wholly or in part
 
 - [A failed attempt to add a reader left his key in use](a-failed-attempt-left-a-key-in-use.md)
+- [A flipped bit passed for a torn write](a-flipped-bit-passed-for-a-torn-write.md)
 - [A former sweeper's trash is never emptied](a-former-sweepers-trash-is-never-emptied.md)
 - [A holder's own mapped write was dropped as late](a-holders-mapped-write-was-dropped-as-late.md)
 - [A lost lock dropped a bystander's writes](a-lost-lock-drops-a-bystanders-writes.md)
@@ -661,7 +662,6 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A distant waiter never got a busy lock](a-distant-waiter-never-got-a-busy-lock.md)
 - [A draining leader ordered nothing](a-draining-leader-ordered-nothing.md)
 - [A dry run promised a refused deletion](a-dry-run-promised-a-refused-deletion.md)
-- [A flipped bit passed for a torn write](a-flipped-bit-passed-for-a-torn-write.md)
 - [A former reader kept his lock for ever](a-former-reader-kept-his-lock.md)
 - [A full disk kept other nodes from draining](a-full-disk-kept-other-nodes-from-draining.md)
 - [A full disk under the key went unreported](a-full-disk-under-the-key-went-unreported.md)

@@ -1,6 +1,6 @@
 # A flipped bit passed for a torn write
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed for one bit, open for more damage.
 
 **Found by** an independent test of the core. A sole node confirmed a save and crashed, and one bit of that record flipped. The node started without the save and said nothing, and the device raised the alarm.
 
