@@ -36,14 +36,14 @@ const (
 // KeepAppointees says that the caller trusts those whom [ErrAppointees] would name.
 // It lets a revocation succeed and shuts out nobody else; no gain was measured. It is off because a thief's
 // devices would keep their rights. Use it when the key was not stolen, or each name has been checked. See
-// journal/what-a-thief-leaves-behind.md.
+// journal/bugs/what-a-thief-leaves-behind.md.
 func KeepAppointees(ctx context.Context) context.Context {
 	return context.WithValue(ctx, appointeesKey{}, appointeesKept)
 }
 
 // RevokeAppointees has those whom [ErrAppointees] would name revoked or demoted in the same step.
 // A thief's devices then cannot outrun that by enrolling one another; no gain was measured. It is off because it
-// shuts out honest appointees too. Use it when the key was stolen. See journal/what-a-thief-leaves-behind.md.
+// shuts out honest appointees too. Use it when the key was stolen. See journal/bugs/what-a-thief-leaves-behind.md.
 func RevokeAppointees(ctx context.Context) context.Context {
 	return context.WithValue(ctx, appointeesKey{}, appointeesRevoked)
 }

@@ -13,7 +13,7 @@ import (
 
 // A newcomer never works under a policy that gives a right which its inviter knew to be withdrawn. It keeps that by demanding
 // the inviter's policy. If a restore has cut that off, a claim of office may go by the invitation's fallback.
-// See journal/a-new-device-cannot-claim-after-a-restore.md.
+// See journal/bugs/a-new-device-cannot-claim-after-a-restore.md.
 
 // A fallback is the earliest version of the inviter's policy after which no right was withdrawn, but those of a few devices.
 type fallback struct {

@@ -12,7 +12,7 @@ import (
 )
 
 // Whoever can write at a leaked path can name any block as its contents, even that of a file which he cannot read.
-// So a version counts as the leaked file's only if no other file had its root block first. See journal/testing-the-guards.md.
+// So a version counts as the leaked file's only if no other file had its root block first. See journal/reviews/testing-the-guards.md.
 
 // searchEarlier finds the versions that other files had first, or already had in the oldest state that has them.
 // began is the horizon from which on the versions were sought.

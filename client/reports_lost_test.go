@@ -39,7 +39,7 @@ func TestARestartedListenerRemembersWhatTheServersHaveNotProved(t *testing.T) {
 	carol.awaitReport("the listener has the alarm", carol.hasAlarm)
 }
 
-// See journal/an-unattended-job-can-be-discarded.md.
+// See journal/bugs/an-unattended-job-can-be-discarded.md.
 func TestAListenerFindsAForkWhoseReportWasLost(t *testing.T) {
 	openbug.Expect(t)
 	w := newWatchedTeam(t)

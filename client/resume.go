@@ -175,7 +175,7 @@ type acceptLostRulesKey struct{}
 //
 // With it no user can block a recovery for ever; no gain was measured. It is off because colleagues may go on
 // taking that directory for private or protected. Use it once they have been told, and then set the rule again.
-// See journal/resume-left-a-private-directory-open.md.
+// See journal/bugs/resume-left-a-private-directory-open.md.
 func AcceptLostRules(ctx context.Context) context.Context {
 	return context.WithValue(ctx, acceptLostRulesKey{}, true)
 }

@@ -27,7 +27,7 @@ type TokenSpec struct {
 	TTL      time.Duration
 	Confirm  Confirmation
 	// SharedKeys accepts directories that have no readers of their own. The token's keys then decrypt
-	// all else that has the same readers, by default the whole tree. See journal/token-opened-the-whole-tree.md.
+	// all else that has the same readers, by default the whole tree. See journal/bugs/token-opened-the-whole-tree.md.
 	SharedKeys bool
 }
 

@@ -41,7 +41,7 @@ func TestASlowClockProlongsNoTokenWhileANodeIsDown(t *testing.T) {
 	}
 }
 
-// The nodes see the same as in the test above. See journal/one-fast-clock-ends-tokens-while-a-node-is-down.md.
+// The nodes see the same as in the test above. See journal/bugs/one-fast-clock-ends-tokens-while-a-node-is-down.md.
 func TestAFastClockEndsNoTokenWhileANodeIsDown(t *testing.T) {
 	openbug.Expect(t)
 	cluster, _, bob, token := startForJobs(t, 3)

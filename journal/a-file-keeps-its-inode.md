@@ -1,7 +1,7 @@
 # A file keeps its inode, and `open` reads for itself
 
 **The problem.** Each version of a file was a new inode. So the kernel detached whatever was mounted on its name, and a write to a private file that was bound there went to everybody.
-Freshness rested on the lookup before an `open`, and the mount [remembered each thread's last lookup](a-bind-mounted-file-was-stale-for-ever.md) to guess whether there had been one.
+Freshness rested on the lookup before an `open`, and the mount [remembered each thread's last lookup](bugs/a-bind-mounted-file-was-stale-for-ever.md) to guess whether there had been one.
 
 **The design.** A node that no descriptor needs moves to the new version. `open`, `truncate` and a `stat` of a file that is not open each make a read, whatever came before. The kernel keeps no attributes.
 Without a lease that is one more round trip for each. With one, it is one more request from the kernel for a `stat`.
@@ -40,7 +40,7 @@ For a change of attributes the kernel locks the inode, so no write is under way,
 A lock, or an `open` for reading, of a node that has shrunk returns only after that call (`shrink.go`).
 
 - **The node may have no name,** or its name may lead to a newer one. So the call goes to a name in the root that is too long for any entry, and spells the node's number. Only the mount's own thread gets an answer for it.
-- **A killed mount [would wait for its own call](a-killed-mount-waited-for-its-own-stat.md).** That thread has its own table of descriptors, without `/dev/fuse` (`kernel/caller.go`). So the connection ends with the other threads, and no shell is needed.
+- **A killed mount [would wait for its own call](bugs/a-killed-mount-waited-for-its-own-stat.md).** That thread has its own table of descriptors, without `/dev/fuse` (`kernel/caller.go`). So the connection ends with the other threads, and no shell is needed.
   It keeps the descriptors of Go's poller, which the runtime uses from any thread. There is one such thread, so a write that stalls on one shrunk file delays the locks and opens of other shrunk files.
 - **A short read of pages waits for the call for up to a second, and then fails with `EIO`,** as the kernel may need that page to cut it. This can meet a thread that reads the end while another's lock or save moves the descriptor.
 - **A save, or a request for the size, that moves a reader waits as long,** since the kernel may have locked the inode for it. So a seek to the end of a followed log should take a second when it finds that truncated.

@@ -43,4 +43,4 @@ Nothing says which programs work under a lock, so now the history decides: a wri
 Of two plain rewrites that race, the later `close` fails with `EIO` if the other mount held any lock, or deferred its save under a lease. That is the price of not guessing.
 The history is read by path, and at first a rewrite that came before a rename was missed. Now a history that does not lead back to the truncation counts as one with such a write.
 So the `close` also fails after another machine's plain rewrite and a rename.
-[A later design](an-overtaken-rewrite-is-ordered-first.md) let those rewrites succeed, but [lost writes](an-overtaken-rewrite-fails.md).
+[A later design](bugs/an-overtaken-rewrite-is-ordered-first.md) let those rewrites succeed, but [lost writes](an-overtaken-rewrite-fails.md).

@@ -17,7 +17,7 @@ Once it is quiet, each step also syncs the home's lock file, so a stalled home s
 
 **The cost.** One small sync in each step of silence. A command on a disk that never answers never ends, like `cp`.
 
-`compare` has a second watchdog in place of its two seconds, so it now [waits while the servers answer](compare-gave-up-while-servers-answered.md). `note` keeps the fixed bound: hostile servers must not be able to hold up a note.
+`compare` has a second watchdog in place of its two seconds, so it now [waits while the servers answer](bugs/compare-gave-up-while-servers-answered.md). `note` keeps the fixed bound: hostile servers must not be able to hold up a note.
 
 ## The cache gives way
 

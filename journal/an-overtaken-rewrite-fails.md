@@ -1,6 +1,6 @@
 # An overtaken rewrite fails
 
-Date: 2027-01-08. Status: current. It replaces [an overtaken rewrite is ordered first](an-overtaken-rewrite-is-ordered-first.md) and [a write follows the last lock](a-write-follows-the-last-lock.md).
+Date: 2027-01-08. Status: current. It replaces [an overtaken rewrite is ordered first](bugs/an-overtaken-rewrite-is-ordered-first.md) and [a write follows the last lock](bugs/a-write-follows-the-last-lock.md).
 
 ## The problem
 

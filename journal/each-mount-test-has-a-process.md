@@ -39,7 +39,7 @@ It took 1,262 s: 65 for the checks and the release, 360 for the tests, 169 for S
   Probably a small request waited behind the hundreds of other tests. With three tests at a time it passed beside a build.
 - The tests of `lab/abuse` (269 s) and `server/ledger` (188 s under the race detector) ran one after another, on about one core. Each is now dealt out to three processes.
 - Eight packages run at once on 32 cores, and not six. Sixteen scenarios do, and not eleven. They take 2,861 s in all, and the longest, of 66 s, used to end last.
-- Not tried: timed stages side by side. Too many packages at once [have failed 18 tests](ci-failed-on-a-busy-host.md) before.
+- Not tried: timed stages side by side. Too many packages at once [have failed 18 tests](bugs/ci-failed-on-a-busy-host.md) before.
 - Not taken: the race detector's temporary files in memory. The longest test of recovery took 42 s in place of 54.
 
 Each scenario now has its own namespace of mounts. Another's `unshare` used to copy its mounts, which then outlived their `umount`.

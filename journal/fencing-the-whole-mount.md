@@ -18,7 +18,7 @@ in a container or for another user. Eight known issues were left, among them wor
 The price is that bystanders get `EIO`. In one minute of the mounts' recorder, with ten pauses of mounts and 101 programs, 509 of 22,940 calls failed that had no excuse before.
 A holder that never lets go stops its mount's saves, so `status` names it. With `--writeback`, nothing is deferred while any lock is held.
 
-Amendments had no fences, until [those for snapshots got them](a-snapshot-went-after-its-lock-was-lost.md).
+Amendments had no fences, until [those for snapshots got them](bugs/a-snapshot-went-after-its-lock-was-lost.md).
 Other amendments are not refused: a lost lock must not hold up a revocation.
 
 ## What an unlock saves

@@ -3,7 +3,7 @@
 **The problem.** A ledger moved only whole: the state with all history, into a second folder. The log holds 128 MiB, about 45 s of the peak. So one reboot could cost a copy of a terabyte,
 for which the disk had no room (`node-without-room-for-two-ledgers-never-catches-up`). Because the copy had to be whole, three mechanisms grew around it: a spool for the entries that came meanwhile,
 patches for a donor's bad blocks, and salvage for ledgers that did not open. None helped if every node had lost the same epoch. Then backups, audits and new nodes all stopped,
-and [the one attempt to go on](epochs-that-all-had-lost-stopped-backups.md) lost history for good.
+and [the one attempt to go on](bugs/epochs-that-all-had-lost-stopped-backups.md) lost history for good.
 
 **The cause** of all of these is that a ledger could not say "I lack this".
 

@@ -8,7 +8,7 @@ Date: 2027-01-08. Status: current.
 
 | | misses a change | the home holds | |
 | --- | --- | --- | --- |
-| sizes and times, as rsync does by default | [yes](put-r-skipped-changed-files.md) | nothing | not built |
+| sizes and times, as rsync does by default | [yes](bugs/put-r-skipped-changed-files.md) | nothing | not built |
 | an index of ctimes and inodes, as git has | a write through a mapping, or in the same tick | names | not built |
 | a record that a local digest and a saved hash were equal | no | hashes, for each set of flags | not built: it needs a second way to compare |
 | **each listing, as the servers sent it, under its hash** | no | encrypted entries | chosen |

@@ -47,6 +47,6 @@ Reading the code found no way to replay a charter or to bear another's. Keys tha
 - **Two stale notes.** Sound: two honest restores give the same notes, and a test shows that.
 - **Copies of a home, and when a key was stolen.** Sound. Each rests on two worlds that the judge cannot tell apart.
 - **Slow links.** Sound, given that a pick must be replayed within a minute. The two tests now demand that colleagues go on, and that the device catches up with no alarm.
-- **Guesses of new names.** Not shown to be inherent. [The journal](former-readers-and-hard-links.md) itself withdraws the argument that a writer must show the old tag. What stands is a cost, so the test stays marked.
+- **Guesses of new names.** Not shown to be inherent. [The journal](bugs/former-readers-and-hard-links.md) itself withdraws the argument that a writer must show the old tag. What stands is a cost, so the test stays marked.
 
 Two replaced tests had lost their case, since a thief can still do both on a file system with no charter: an administrator's device with an unusable wrap key, and a branch with no generation left. Both are back.

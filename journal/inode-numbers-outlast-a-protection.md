@@ -1,6 +1,6 @@
 # Inode numbers outlast a directory's protection
 
-**The problem.** Each protected directory has [a range of inode numbers](a-false-name-hid-a-protected-directory.md), so that no outsider's file can pass for one of its own. The range came from the rule that governs the entry's path.
+**The problem.** Each protected directory has [a range of inode numbers](bugs/a-false-name-hid-a-protected-directory.md), so that no outsider's file can pass for one of its own. The range came from the rule that governs the entry's path.
 Removing the rule changed every number (`unprotecting-changes-inode-numbers`).
 
 | option | verdict |

@@ -51,7 +51,7 @@ above it. `--writeback` is timed until everything is saved.
 
 These are three whole runs at commit 0d6408f, about five minutes each, on a virtual machine of 32 cores that ran nothing else. Its host
 had other tenants, which slowed the first run most. A cell is the median, with the worst in brackets.
-Walks through paths have since become slower, as [the kernel now remembers no directory](a-file-in-place-of-a-directory-is-missed.md).
+Walks through paths have since become slower, as [the kernel now remembers no directory](bugs/a-file-in-place-of-a-directory-is-missed.md).
 With all the fixes, writing a tree takes [two to three times as long](runs-before-pins.md#what-the-fixes-cost) as it did at commit 17496af.
 
 | seconds | default | `--writeback` | GlusterFS | MooseFS | local disk |

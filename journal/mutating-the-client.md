@@ -67,7 +67,7 @@ its next read in between. The order is now the reverse. The test is unchanged. I
 on 8 cores, failed 9 times in at most 1,536 runs before, and never in 1,504 after.
 
 `TestAStrangerStopsNobody/unfinished_frames` failed once in 64 runs with no mutant, with two tests to a core: a newcomer's first save
-timed out. [The attacker had filled their common run queue](a-stranger-shared-its-victims-run-queue.md).
+timed out. [The attacker had filled their common run queue](bugs/a-stranger-shared-its-victims-run-queue.md).
 
 ## What is left
 

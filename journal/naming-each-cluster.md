@@ -27,7 +27,7 @@ The source gets the plan first. If another node went first and the command were 
   So it stands only when a voter with a ledger has a shorter log. It then confirms no ledger, hands over as soon as that one has caught up, and resigns after eight seconds if nobody has. Seed 415 showed the deadlock.
 - **"A node without a vote need not offer its base any more."** One schedule in 6,000 then stuck: the voters held the entry, and only needed to hear that it was committed. The offer is back, but brings no state.
 - **The longest history is not always the one to keep.** A survivor with no ledger is a prefix of anything, so the first version kept a history that a restore had given up. It now asks for `--from`.
-- **Only a cluster with a leader announced its id** at first. Then a voter with nothing but its key could not end the wait of two others. That only a ready node should leave others behind was [wrong too](trying-to-break-rebuilds-and-catching-up.md).
+- **Only a cluster with a leader announced its id** at first. Then a voter with nothing but its key could not end the wait of two others. That only a ready node should leave others behind was [wrong too](reviews/trying-to-break-rebuilds-and-catching-up.md).
 
 ## What each change gains and costs
 

@@ -2,7 +2,7 @@
 
 Date: 2027-01-08. Status: current. None of it has run on separate machines.
 
-**The goodput here is that of calls with no short deadline.** With deadlines of 2 s it was zero, until [a later fix](overload-with-short-deadlines-confirms-no-save.md), whose entry has the present figures.
+**The goodput here is that of calls with no short deadline.** With deadlines of 2 s it was zero, until [a later fix](bugs/overload-with-short-deadlines-confirms-no-save.md), whose entry has the present figures.
 
 All figures are single runs on a machine of 32 cores with a load average of 135 to 340, so they are rough.
 
@@ -61,7 +61,7 @@ It is not mended; the script now warms the heaps. A fixed window of 64 reads had
 | | 669 | 24 to 43 | 33 to 57 |
 
 A fixed window does as well here, but would waste a faster cluster or one with far vouchers. An earlier fixed rate of 250 a second gave 1.1 to 1.7 times, and cost the flooder nine tenths.
-A flooder beside fewer than 32 devices is not limited. [Several](four-flooders-meet-only-the-ration.md) now are.
+A flooder beside fewer than 32 devices is not limited. [Several](bugs/four-flooders-meet-only-the-ration.md) now are.
 
 ## A killed leader
 

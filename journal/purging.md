@@ -26,6 +26,6 @@ With 100,000 empty files that took 0.8 s (`BenchmarkSpace`, load average 125); t
 
 **A plan gets old.** A version that was restored after the plan was erased as a present file. Listing the tree again would leave a gap as long as that listing.
 So `Purge` reads the epochs since the plan, and then those since that reading; it lists the tree only if some have expired. Neither was timed.
-That left a few round trips open, which [a bar](a-purge-raced-with-saves.md) has since closed.
+That left a few round trips open, which [a bar](bugs/a-purge-raced-with-saves.md) has since closed.
 
 **Not built.** Nodes do not report to the administrator that they are done, except in their logs. Devices do not clear their caches, though they refuse to read a purged version from them.

@@ -4,7 +4,7 @@ Date: up to 2027-01-08. Status: a record. [docs/benchmarks.md](../docs/benchmark
 
 ## What the fixes cost
 
-Commit `e1a6f26` seals every result before it gives it out, and has many other [fixes](README.md#bugs-and-their-fixes). These are three runs of it and three of `17496af`, in turn,
+Commit `e1a6f26` seals every result before it gives it out, and has many other [fixes](bugs/README.md). These are three runs of it and three of `17496af`, in turn,
 on a 32-core virtual machine that did nothing else, with five nodes and 1,000 users. No operation failed, or was wrong or lost. Times are milliseconds, and each cell has all three runs.
 
     ./forkguard dev load --generate peak --scale SCALE --duration 10s --max-gb 0.5 --quick-check --seed 1 --json

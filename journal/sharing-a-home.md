@@ -23,7 +23,7 @@ is the guest only of a mount, which waits for nobody's pipe. Otherwise it drains
 file in the home for as long as it waits for the lock, so the holder can finish. `compare` reads its note
 before it asks for the home at all. `TestOneHome` runs each of these pipelines with each end first.
 
-Two cases were missed, and are in [commands on one home deadlocked](commands-on-one-home-deadlocked.md).
+Two cases were missed, and are in [commands on one home deadlocked](bugs/commands-on-one-home-deadlocked.md).
 
 The guest relays its standard streams instead of passing descriptors. With a passed pipe, a host could not
 tell a guest that was killed from an input that had ended, and would save half a file as whole.

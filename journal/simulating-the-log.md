@@ -76,9 +76,9 @@ Seeds 400,000 to 999,999 then ran on `0d9705c`, whose excuse for a stall is narr
 The first two tell one story. A restarted node believes that the voters are itself and one other, whose disk has just been lost. Its survey ends with
 that one's answer, and so misses a third node that holds later committed entries. Both happen while the voters change between two and three.
 
-After those were fixed, seeds 0 to 283,999 ran again, and the four above passed. None broke a rule of safety. Three made no progress, and led to [a fix](a-stopping-leader-gave-up-too-soon.md).
-The code changed three times on the way, so only the seeds from 212,000 on ran with all of the fixes. At 9e845ef the whole million ran. None broke a rule of safety, and [two missed a limit of 200 ms](a-learners-save-was-slow-after-a-snapshot.md), which has been fixed since.
-After that fix and [the others of its review](reviewing-the-log.md#running-what-had-only-been-read), seeds 0 to 123,999 passed, as did every seed named here.
+After those were fixed, seeds 0 to 283,999 ran again, and the four above passed. None broke a rule of safety. Three made no progress, and led to [a fix](bugs/a-stopping-leader-gave-up-too-soon.md).
+The code changed three times on the way, so only the seeds from 212,000 on ran with all of the fixes. At 9e845ef the whole million ran. None broke a rule of safety, and [two missed a limit of 200 ms](bugs/a-learners-save-was-slow-after-a-snapshot.md), which has been fixed since.
+After that fix and [the others of its review](reviews/reviewing-the-log.md#running-what-had-only-been-read), seeds 0 to 123,999 passed, as did every seed named here.
 
 ## What is still open
 

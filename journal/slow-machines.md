@@ -67,4 +67,4 @@ The four probably wanted blocks whose three owners were all cut off, which diall
 
 The log's simulation passed 800 new seeds. The campaign passed 14 faults of `slow-link`, `starved-node` and `starved-overload`. The recorder's profile `sick` found no wrong answer with seeds 1 and 2.
 But seed 1 broke `no-crash` and `recovery`: a stuttering node logged "stopping" and exited with 0, as it does on SIGINT, SIGTERM or SIGHUP. Who sent a signal is not known.
-It [came from outside the run](attacking-zones-slow-nodes-and-caches.md#the-node-that-stopped-in-the-profile-sick). The first guess, a SIGHUP to an orphaned process group, was wrong.
+It [came from outside the run](reviews/attacking-zones-slow-nodes-and-caches.md#the-node-that-stopped-in-the-profile-sick). The first guess, a SIGHUP to an orphaned process group, was wrong.

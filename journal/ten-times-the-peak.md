@@ -60,4 +60,4 @@ What do 10, 20 and 40 nodes carry, how does Halyard's size compare with `0cdb90b
 - With 12 million files the medians were 19 and 43 ms, against 58 and 64 for `0cdb90b`. The aim of half its p99s is met for reads, and missed for saves. From outside, the busiest nodes used 85% of their CPU, just after the import.
   But `0cdb90b`'s line once had [p99s of 15 and 20 ms](runs-before-pins.md#twelve-million-files) on other machines. One run each cannot exclude that the hosts were busier during its turn.
 - **The tree took three tries to load.** With 320 devices importing, some processes finished in 108 s, while updates of others waited for over 120 s. With 80, a device with only four callers was refused as overloaded.
-  [That was a bug](testing-the-window.md). Once it was fixed, 80 devices loaded the tree in 143 s. The run with 320 was not repeated.
+  [That was a bug](reviews/testing-the-window.md). Once it was fixed, 80 devices loaded the tree in 143 s. The run with 320 was not repeated.

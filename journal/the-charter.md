@@ -67,7 +67,7 @@ The vectors then agree, and only the policies show the fork: the earlier one's i
 So the later device says "forked" and exits with 4, with no alarm of its own. The earlier has a floor, finishes nothing, and gets its alarm from the first answer of a server. Where the earlier can see the fork itself,
 the later says "stale" and exits with 1, as it always did. A proof made for one reader, against a root-signed hash of the list, would work over the network. It would be a seventh list, for a device that is stopped already.
 
-The fourth row is [two-stale-notes-hide-a-fork.md](two-stale-notes-hide-a-fork.md). It now takes the root key on both sides, where it took a stolen laptop.
+The fourth row is [two-stale-notes-hide-a-fork.md](bugs/two-stale-notes-hide-a-fork.md). It now takes the root key on both sides, where it took a stolen laptop.
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 # The mount knows entries by ID
 
-**The problem.** A directory's node was a path. If another machine swapped a tree in, `rm` in a working directory [emptied the new one](rm-emptied-a-tree-that-was-swapped-in.md).
+**The problem.** A directory's node was a path. If another machine swapped a tree in, `rm` in a working directory [emptied the new one](bugs/rm-emptied-a-tree-that-was-swapped-in.md).
 The patch anchored directories that were open, but the kernel tells a mount of no working directory and no `O_PATH` descriptor. A moved file was found by comparing two trees, and then by looking at up to 50,000 entries.
 
 **The design.** A node is an ID, and its path is a hint. One function builds each change, with `Check(path).IfID` for its directories. A lookup asks for its directory's entry in the same read.

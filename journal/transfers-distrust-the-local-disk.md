@@ -24,7 +24,7 @@ Mounts are found in the kernel's table, and not by `stat`, which would hang on a
 | option | result |
 | --- | --- |
 | compare size and time before and after | misses writes through a mapping, in one tick of the clock, or by a call that began earlier |
-| accept a file that has only grown, if its start reads the same twice | wrong. It was the first plan, for logs. A database that rewrites a page ahead of the reader and also grows passes that test. [Reading to the end first](trying-to-break-transfers-and-counts.md#a-live-log) mends that |
+| accept a file that has only grown, if its start reads the same twice | wrong. It was the first plan, for logs. A database that rewrites a page ahead of the reader and also grows passes that test. [Reading to the end first](reviews/trying-to-break-transfers-and-counts.md#a-live-log) mends that |
 | copy the file aside first | the copy is torn in the same way, and needs room |
 | **read it twice, and compare sizes, times and hashes** | chosen |
 

@@ -5,7 +5,7 @@
 `revoke` names the devices that the revoked key had enrolled, and fails until it is told what to do with them. To keep a founder's change of laptop quiet, it guessed: whatever a key did
 before it gave the revoking device its rights was its owner's work. `TestADeviceThatAThiefEnrolledBeforeTheRevokingOneOpensNothing` showed the hole. A thief copies the key and enrols a device,
 the owner then enrols her new laptop with the same key, and the revocation succeeds and hands the thief the new keys. Two earlier fixes had narrowed the guess
-([one](a-thief-hid-a-device-behind-an-appointment.md), [two](a-thief-hid-an-administrator-behind-another-device.md)), and each added a special case.
+([one](bugs/a-thief-hid-a-device-behind-an-appointment.md), [two](bugs/a-thief-hid-an-administrator-behind-another-device.md)), and each added a special case.
 
 ## Options
 

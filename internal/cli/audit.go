@@ -46,7 +46,7 @@ it goes on after them, names them, and exits with 1.`,
 	}
 	// --follow catches a false state soon after it is made, and not at the next audit; that gain was not measured.
 	// It is off because the command then never ends, and replays everybody's updates. Give it on a machine that is
-	// to watch the servers. See docs/alarms.md, and journal/an-alarm-reached-nobody.md for what it does after an
+	// to watch the servers. See docs/alarms.md, and journal/bugs/an-alarm-reached-nobody.md for what it does after an
 	// alarm.
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep up with the history until signalled; with --monitor or --listen, stay after an alarm too")
 	a.monitorFlag(cmd)

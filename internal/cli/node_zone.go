@@ -120,7 +120,7 @@ func describeZoneRisk(risk string) string {
 }
 
 // fewerZonesFlag adds --fewer-zones, which lets a lost zone go with none in its place. It is off because saves then wait for
-// one zone only. Give it if no third zone is to come. See journal/draining-a-lost-zone.md.
+// one zone only. Give it if no third zone is to come. See journal/bugs/draining-a-lost-zone.md.
 func fewerZonesFlag(cmd *cobra.Command, isGiven *bool) {
 	cmd.Flags().BoolVar(isGiven, "fewer-zones", false, "give up a lost zone, though too few are then left to survive the loss of one")
 }

@@ -20,7 +20,7 @@ import (
 )
 
 // A mount must hold its home itself. So a command that stays gives the home up when a mount
-// claims it, and goes on as the mount's guest. See journal/a-watch-keeps-its-home-from-being-mounted.md.
+// claims it, and goes on as the mount's guest. See journal/bugs/a-watch-keeps-its-home-from-being-mounted.md.
 
 // A move is what a command needs to go on in another process.
 type move struct {

@@ -59,7 +59,7 @@ address is secret, since the page shows file names. Other commands keep working.
 func (a *app) monitorFlag(cmd *cobra.Command) {
 	// --monitor lets an alarm page somebody; no gain was measured. It is off because it opens a port with no
 	// authentication. Give it, inside your network, on a few clients that are always running. See
-	// docs/operating.md and journal/an-alarm-reached-nobody.md.
+	// docs/operating.md and journal/bugs/an-alarm-reached-nobody.md.
 	cmd.Flags().StringVar(&a.monitor, "monitor", "", "serve /metrics, /healthz and /readyz at this `address`")
 }
 

@@ -142,7 +142,7 @@ func (sl *serialLane) findLink(f *signedOp, rule *format.Rule) (saved SaveResult
 }
 
 // A copy that is asked to yield signs no new update or seal for a while. The other copy may be far
-// away, so the pause is twice as long as that has been waiting. See journal/a-pause-as-long-as-the-wait.md.
+// away, so the pause is twice as long as that has been waiting. See journal/bugs/a-pause-as-long-as-the-wait.md.
 const (
 	minYield = 40 * time.Millisecond
 	maxYield = 20 * time.Second // within a command's default timeout

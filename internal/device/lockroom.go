@@ -10,7 +10,7 @@ import (
 
 // A renewal travels behind every update that was signed before it. So a device with a lock keeps in flight
 // only leastBytesUnderLock, and about what its link has carried in sendQueueTarget. Otherwise its own burst
-// of saves on a slow link would cost it the lock. See journal/testing-the-window.md.
+// of saves on a slow link would cost it the lock. See journal/reviews/testing-the-window.md.
 const (
 	leastBytesUnderLock = 128 << 10
 	sendQueueTarget     = format.LeaseTerm / 8

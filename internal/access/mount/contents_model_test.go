@@ -371,7 +371,7 @@ func (m *contentsModel) replaceReport() {
 }
 
 // read opens a file anew. The table is one version, and has all that is confirmed unless that machine is in the midst
-// of editing it. That is an open bug: see journal/unsaved-rewrite-hides-anothers-append.md.
+// of editing it. That is an open bug: see journal/bugs/unsaved-rewrite-hides-anothers-append.md.
 func (m *contentsModel) read(file *modelFile) {
 	at := m.anywhere(file.name)
 	text, err := os.ReadFile(at)

@@ -33,7 +33,7 @@ type handle struct {
 	appends bool
 	// direct is set if it appends, or was opened only to write to content that is there. Such a handle bypasses
 	// the kernel's pages, as the kernel would cut a write at their borders, and cannot know where it will land.
-	// So does a reader of what may be a log: see journal/reader-of-a-shrinking-log-gets-eio.md.
+	// So does a reader of what may be a log: see journal/bugs/reader-of-a-shrinking-log-gets-eio.md.
 	direct bool
 }
 

@@ -21,7 +21,7 @@ import (
 // has a file in the home before it is granted. Whoever holds the home later takes such a lock as lost, and saves nothing
 // while a program has its file open on the mount that has ended. If the holder is out of sight, any use of that mount counts.
 // Nothing is synced, as no holder outlives a power cut.
-// See journal/a-holder-outlived-its-mount.md.
+// See journal/bugs/a-holder-outlived-its-mount.md.
 
 const holdersDir = "holders"
 

@@ -13,7 +13,7 @@ import (
 
 // An unlock leaves the edits of unrelated programs unsaved, or it would show their files half written. Yet such a program
 // may have worked for the holder. So an edit that has outlived a lock is late: it fails rather than undo what
-// another machine has saved under a lock since. See journal/unlock-does-not-save-a-childs-file.md.
+// another machine has saved under a lock since. See journal/bugs/unlock-does-not-save-a-childs-file.md.
 
 // A lateness says whether a node's draft has outlived a lock.
 type lateness int

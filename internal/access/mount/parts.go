@@ -15,7 +15,7 @@ import (
 // The kernel sends some appends in parts, and marks no last one. Another machine's append could follow any save. But the kernel
 // holds the inode's lock for a whole call, so a save that nobody waits for first takes that. Any other save may split a call. It first locks
 // the file's end, and marks its version. Nobody appends to a marked version until that lock has been seen free.
-// See journal/anothers-append-lands-inside-one-writev.md.
+// See journal/bugs/anothers-append-lands-inside-one-writev.md.
 
 // endRange stands for a file's end. No program can lock it.
 var endRange = client.Range{Start: turnRange.End, End: turnRange.End + 1, Exclusive: true}

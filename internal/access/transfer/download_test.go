@@ -10,7 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
-// See journal/put-succeeds-with-half-a-download.md.
+// See journal/bugs/put-succeeds-with-half-a-download.md.
 func TestPutDoesNotSucceedWithHalfADownload(t *testing.T) {
 	openbug.Expect(t)
 	alice, src := inproc.Start(t, 1, "alice").Client("alice"), t.TempDir()

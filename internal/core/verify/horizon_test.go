@@ -188,7 +188,7 @@ func TestASightingThatAnEarlierLayoutFlaggedIsStillDisputed(t *testing.T) {
 	}
 }
 
-// See journal/a-backdated-horizon.md.
+// See journal/bugs/a-backdated-horizon.md.
 func TestANewcomerRefusesABackdatedHorizon(t *testing.T) {
 	s, _ := aged(t)
 	newcomer := team.Client(mallory)

@@ -15,7 +15,7 @@ import (
 //   - Nothing is concluded from a trail unless it hashes to a signed head. So a damaged one, or one that
 //     a colleague has made up, can only leave a verdict unproven.
 //
-// See journal/an-unattended-jobs-note.md.
+// See journal/bugs/an-unattended-jobs-note.md.
 
 // A Trail is a stretch of a history, as the roots of consecutive subtrees. It shows what the history was wherever two of them meet.
 type Trail struct {

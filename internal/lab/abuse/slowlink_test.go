@@ -204,7 +204,7 @@ func TestAReplayingDeviceThatLightWritersLeaveBehindCatchesUp(t *testing.T) {
 
 // fallsBehindLightWriters reports whether Dave does. Each writer adds about 200 KB a second, which is under the floor
 // of its ration. His link carries less than all add, so each of Dave's saves takes longer than the last: see
-// journal/a-user-starved-a-replaying-device.md. He must hold nobody up.
+// journal/bugs/a-user-starved-a-replaying-device.md. He must hold nobody up.
 func fallsBehindLightWriters(t *testing.T, bytesPerSecond int) (dave *client.Client, isBehind bool) {
 	const attackTime, mostWait = 2 * time.Minute, 20 * time.Second
 	var writers []string

@@ -38,7 +38,7 @@ func TestADeviceThatItsSpotChecksHaveStalledGoesOn(t *testing.T) {
 }
 
 // stallsThroughSpotChecks reports whether Dave does. On 2 Mbit/s, one of Mallory's epochs takes longer to arrive than a spot check may
-// last: see journal/a-user-can-stall-a-device-through-its-spot-checks.md. He must hold nobody up, and go on once his link allows.
+// last: see journal/bugs/a-user-can-stall-a-device-through-its-spot-checks.md. He must hold nobody up, and go on once his link allows.
 func stallsThroughSpotChecks(t *testing.T) bool {
 	c := inproc.Start(t, 1, "alice", "bob", "carol", "dave", "mallory")
 	mallory := c.Client("mallory")

@@ -14,7 +14,7 @@ import (
 
 // -planted shows that the campaign can find bugs: of six in leases, its first faults caught only four. It is off
 // because it takes minutes, and root. Give it after a change to the faults, the checker, or code that a bug below
-// edits. See journal/testing-leases.md and journal/a-planted-bug-was-no-longer-planted.md.
+// edits. See journal/testing-leases.md and journal/bugs/a-planted-bug-was-no-longer-planted.md.
 var planted = flag.Bool("planted", false, "plant bugs in the program, and see that the campaign finds them")
 
 // Each bug is some replacements in one file of the real program.

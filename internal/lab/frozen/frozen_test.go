@@ -40,7 +40,7 @@ import (
 
 // -freeze records today's formats, so that later code is tested against them; no gain was measured. It is off
 // because data that is written anew shows nothing about upgrades. Give it once, with a new name, after a format
-// has changed. See journal/an-upgrade-could-not-read-old-leases.md.
+// has changed. See journal/bugs/an-upgrade-could-not-read-old-leases.md.
 var freeze = flag.String("freeze", "", "first write testdata/`NAME`.tar.gz with the present code")
 
 func ok(t *testing.T, err error) {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Servers give an unattended job a branch of its own. Its save reaches nobody, so it should not exit with 0.
-# See journal/an-unattended-job-can-be-discarded.md.
+# See journal/bugs/an-unattended-job-can-be-discarded.md.
 # Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 --hostile >/dev/null 2>&1 || exit 2

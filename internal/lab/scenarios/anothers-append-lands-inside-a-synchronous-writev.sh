@@ -1,7 +1,7 @@
 #!/bin/bash
 # Alice appends records, in one writev of 300 buffers each: with O_SYNC, and then while another program keeps looking at the file.
 # Bob appends short lines, and such records too. None may land inside another. CONTROL=1: 200 buffers.
-# See journal/anothers-append-lands-inside-one-writev.md.
+# See journal/bugs/anothers-append-lands-inside-one-writev.md.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Two jobs start from one image of a home. The first is forked, reads a stale file and exits with 0. Both notes are sealed.
-# With no server, notes need not prove that fork: see journal/a-fork-was-only-unproven.md. But neither side may be told
+# With no server, notes need not prove that fork: see journal/bugs/a-fork-was-only-unproven.md. But neither side may be told
 # "consistent", and the colleague must finish nothing more, and have her alarm from the first answer of a server.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --hostile >/dev/null 2>&1 || exit 2

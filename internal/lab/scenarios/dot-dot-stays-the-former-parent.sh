@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Another machine moves a program's working directory. ".." must then be the new parent, and getcwd the new path.
-# See journal/dot-dot-reaches-no-mount.md.
+# See journal/bugs/dot-dot-reaches-no-mount.md.
 # Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob; mkdir -p $T/bob/{old/work,new} || exit 2

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A program of Alice's is rewriting a file, and Bob appends to it. What programs on her mount then follow or map must be a beginning of what is saved.
-# See journal/unsaved-rewrite-hides-anothers-append.md.
+# See journal/bugs/unsaved-rewrite-hides-anothers-append.md.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A program outside the mount's PID namespace has found a directory. Another machine renames that. A mkdir of the new name must give EEXIST.
-# See journal/the-guard-of-renames-refused-other-calls.md.
+# See journal/bugs/the-guard-of-renames-refused-other-calls.md.
 # Open bug: expected to fail.
 . "$(dirname "$0")/apart.bash"
 mkdir $B/new || exit 2; mkdir $A/new 2>/dev/null; mv $B/new $B/current || exit 2

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A mount runs a "get -r" into its own folder. Both are killed, and so is its watchdog. Its home must come free.
-# See journal/a-killed-mount-hangs-on-its-own-guest.md.
+# See journal/bugs/a-killed-mount-hangs-on-its-own-guest.md.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && mkdir $T/src || exit 2
 for i in $(seq 2000); do echo $i >$T/src/$i; done

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # An administrator resumes, and the servers keep a token's jobs on a branch from before that. The listener should raise the alarm, and only warns.
-# See journal/an-unattended-job-can-be-discarded.md. Needs root, for a network namespace.
+# See journal/bugs/an-unattended-job-can-be-discarded.md. Needs root, for a network namespace.
 # Open bug: expected to fail.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -n bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # One program on Alice's mount loses a lock while another, which has nothing to do with that, is writing a file.
-# Those writes must be saved. See journal/a-lost-lock-drops-a-bystanders-writes.md.
+# Those writes must be saved. See journal/bugs/a-lost-lock-drops-a-bystanders-writes.md.
 # Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; ALICE=${PIDS##* }; mount_as bob

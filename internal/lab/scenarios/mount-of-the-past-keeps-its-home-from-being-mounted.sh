@@ -1,5 +1,5 @@
 #!/bin/bash
-# "mount --at" runs first. The present must still be mountable on that home. See journal/a-watch-keeps-its-home-from-being-mounted.md.
+# "mount --at" runs first. The present must still be mountable on that home. See journal/bugs/a-watch-keeps-its-home-from-being-mounted.md.
 # Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && as alice snapshot add old >/dev/null && mkdir $T/m || exit 2; MOUNTS=$T/m

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A mount loses its watchdog, and is paused while commands wait for it, one of them in another container. It must work afterwards.
-# See journal/a-killed-mount-hangs-on-its-own-guest.md.
+# See journal/bugs/a-killed-mount-hangs-on-its-own-guest.md.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && echo text >$T/src && as bob put $T/src /src >/dev/null 2>&1 || exit 2
 mount_as alice; MOUNT=${PIDS##* }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Two machines append to a log. One empties it now and then, and the other reads it. No read may fail.
-# See journal/reader-of-a-shrinking-log-gets-eio.md.
+# See journal/bugs/reader-of-a-shrinking-log-gets-eio.md.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two machines append to a log. One empties it now and then, and the other reads it through a descriptor
 # from when the file had a text, and nobody had ever appended to it. No read may fail.
-# See journal/reader-of-a-shrinking-log-gets-eio.md.
+# See journal/bugs/reader-of-a-shrinking-log-gets-eio.md.
 # Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A process takes a lock, has one that is not its descendant add 1 to a counter in a file that stays open, and unlocks.
 # Bob adds 10 under the lock. Both must count, or the worker's close must fail and leave Bob's. CONTROL=1: the worker is its child.
-# See journal/unlock-does-not-save-a-childs-file.md.
+# See journal/bugs/unlock-does-not-save-a-childs-file.md.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A program on Alice's mount has begun to rewrite a log. New opens there must see what Bob appends. CONTROL=1: it has called fsync.
-# See journal/unsaved-truncation-hides-anothers-saves.md.
+# See journal/bugs/unsaved-truncation-hides-anothers-saves.md.
 # Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Alice writes with RWF_NOAPPEND where her file ended before Bob's append. The bytes must land there, or the call must fail. CONTROL=1: she writes before that.
-# See journal/write-with-noappend-lands-elsewhere.md.
+# See journal/bugs/write-with-noappend-lands-elsewhere.md.
 # Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob

@@ -48,7 +48,7 @@ type Job struct {
 	Restoring func(Contents) (Seeding, error)
 	// OwnShare has a node restore only its share of the blocks, and not all. Among forty nodes that is
 	// a thirteenth. It is off because blocks are left out if three of the backup's nodes are not restored. Turn it on if
-	// they all are, or if another takes all blocks. See journal/a-restore-without-membership-left-out-blocks.md.
+	// they all are, or if another takes all blocks. See journal/bugs/a-restore-without-membership-left-out-blocks.md.
 	OwnShare bool
 }
 

@@ -11,7 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
 
-// See journal/a-leading-slash-blinded-listings-on-minio.md.
+// See journal/bugs/a-leading-slash-blinded-listings-on-minio.md.
 func TestAPrefixMayStartWithASlash(t *testing.T) {
 	t.Parallel()
 	inMemory := func(c *cluster) {

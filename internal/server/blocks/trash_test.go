@@ -119,7 +119,7 @@ func TestABlockInATrashOutlivesItsNode(t *testing.T) {
 	c.eventually("the bucket has the block", func() bool { return len(store.Keys("blocks/")) == 1 })
 }
 
-// See journal/a-former-sweepers-trash-is-never-emptied.md.
+// See journal/bugs/a-former-sweepers-trash-is-never-emptied.md.
 func TestTheTrashOfANodeThatHasLeftIsEmptied(t *testing.T) {
 	openbug.Expect(t)
 	for _, owner := range []format.NodeID{0, 7} { // the first is the control

@@ -75,7 +75,7 @@ func TestABlockThatOnlyOneZoneCanReadFromS3IsInOneZone(t *testing.T) {
 	c.wantHealth(c.nodes[0], names, InOneZone)
 }
 
-// See journal/correcting-a-prefix-lost-its-blocks.md.
+// See journal/bugs/correcting-a-prefix-lost-its-blocks.md.
 func TestCorrectingTheOnlyEndpointLosesNoBlock(t *testing.T) {
 	t.Parallel()
 	_, config := memorys3.Start(t)
@@ -138,7 +138,7 @@ func (longerHistory) Latest() (format.Hash, format.Head, error) {
 	return format.Hash{}, format.Head{Size: 2}, nil
 }
 
-// See journal/a-restored-copy-swept-an-idle-clusters-bucket.md.
+// See journal/bugs/a-restored-copy-swept-an-idle-clusters-bucket.md.
 func TestARestoredCopySparesTheBucketOfAStoppedOriginal(t *testing.T) {
 	t.Parallel()
 	_, config := memorys3.Start(t)
@@ -175,7 +175,7 @@ func TestAnIDThatNeverServedStopsNoSweep(t *testing.T) {
 	}
 }
 
-// See journal/a-receipt-stood-for-an-object-that-was-not-there.md.
+// See journal/bugs/a-receipt-stood-for-an-object-that-was-not-there.md.
 func TestANodeGivenAnotherEndpointInAnOutageUploadsNothingThere(t *testing.T) {
 	t.Parallel()
 	var down gate

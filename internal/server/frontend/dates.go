@@ -9,7 +9,7 @@ import (
 
 // A refused job tries the other nodes, so one slow clock would prolong every token. Each node therefore
 // goes by the date that half of the nodes have reached. One that has fallen silent still counts, by its last word.
-// Where a slow clock cannot be told from a fast one, the token ends. See journal/one-slow-clock-lets-an-expired-token-write.md.
+// Where a slow clock cannot be told from a fast one, the token ends. See journal/bugs/one-slow-clock-lets-an-expired-token-write.md.
 
 // silentAfter is how old a node's last date is when it counts as silent.
 const silentAfter = 2 * time.Second

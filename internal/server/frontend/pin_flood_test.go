@@ -12,7 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
-// See journal/dead-devices-pins-pile-up.md.
+// See journal/bugs/dead-devices-pins-pile-up.md.
 func TestARevokedDeviceLeavesAtMostOnePin(t *testing.T) {
 	openbug.Expect(t)
 	cluster := inproc.Start(t, 1)

@@ -13,7 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
-// The index of another file is lost, so no sweep frees what has expired. See journal/a-purge-left-refused-saves.md.
+// The index of another file is lost, so no sweep frees what has expired. See journal/bugs/a-purge-left-refused-saves.md.
 func TestAPurgeErasesAVersionThatHasExpired(t *testing.T) {
 	openbug.Expect(t)
 	t.Parallel()

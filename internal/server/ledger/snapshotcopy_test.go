@@ -120,7 +120,7 @@ func TestASweepSparesTheFilesThatOnlyLostHistoryNames(t *testing.T) {
 	}
 }
 
-// See journal/lost-cold-history-spoils-earlier-states.md.
+// See journal/bugs/lost-cold-history-spoils-earlier-states.md.
 func TestASnapshotOutlastsARunThatIsLostBeforeItHasSpares(t *testing.T) {
 	w := newWanderer(t, 0)
 	w.Options.HasRoomForSpares = func() bool { return true }

@@ -9,7 +9,7 @@ import (
 // A move to a mistyped address can be corrected only through the log, which may need the moved voter. So a node with
 // no leader goes back to where it last reached that peer, as if it had yet to learn of the move. Once it has reached
 // the new address it never goes back, so it never talks to both processes.
-// See journal/a-mistyped-move-stopped-a-cluster-of-two.md.
+// See journal/bugs/a-mistyped-move-stopped-a-cluster-of-two.md.
 
 // dialLink opens the connection for k. ctx ends when k is disconnected.
 func (l *Log) dialLink(ctx context.Context, p *peer, k *link) (connection, error) {

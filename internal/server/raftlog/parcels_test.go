@@ -86,7 +86,7 @@ func TestVotersGetAllParcelsAndALearnerItsOwn(t *testing.T) {
 	}
 }
 
-// See journal/a-rebuild-with-no-voter-can-lack-small-files.md.
+// See journal/bugs/a-rebuild-with-no-voter-can-lack-small-files.md.
 func TestALearnerThatSurvivesAloneHasTheBlocksOfItsEntries(t *testing.T) {
 	openbug.Expect(t)
 	const owner, survivor = 5, 6

@@ -14,7 +14,7 @@ import (
 )
 
 // The watchdog may be killed with its mount. Whoever waits for the home then does its work. That may be a command which cannot
-// see the mount's process, so the kernel marks the death in the home. See journal/a-killed-mount-hangs-on-its-own-guest.md.
+// see the mount's process, so the kernel marks the death in the home. See journal/bugs/a-killed-mount-hangs-on-its-own-guest.md.
 
 const (
 	// connectionName is a file in the home. It holds a robust futex, and then a connection as JSON.

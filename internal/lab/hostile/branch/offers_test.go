@@ -58,7 +58,7 @@ func addCarol(ctx context.Context, c *client.Client) error {
 	return c.SetRule(ctx, dealsFor("alice", "carol"))
 }
 
-// See journal/a-failed-attempt-left-a-key-in-use.md.
+// See journal/bugs/a-failed-attempt-left-a-key-in-use.md.
 func TestAFailedAttemptToAddAReaderSendsHerNoKey(t *testing.T) {
 	openbug.Expect(t)
 	if stageWithDeals(t).interrupt(anyAmendment, addCarol) {

@@ -9,7 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
-// See journal/a-removed-nodes-key-raises-alarms.md.
+// See journal/bugs/a-removed-nodes-key-raises-alarms.md.
 func TestARemovedNodesKeyRaisesNoAlarm(t *testing.T) {
 	openbug.Expect(t)
 	w := newWorld(t, "laptop", "bob", "carol")

@@ -12,7 +12,7 @@ import (
 )
 
 // Each exchange here has a twin with the same notes, which must end the other way.
-// See journal/notes-that-a-thief-could-have-written.md.
+// See journal/bugs/notes-that-a-thief-could-have-written.md.
 
 // showMissedFork has two devices on different sides swap notes.
 func (w *world) showMissedFork(a, b string) {

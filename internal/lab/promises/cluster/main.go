@@ -54,7 +54,7 @@ func main() {
 	keep := flag.Bool("keep", false, "keep the run's folder even if all is well")
 	// -safety keeps a busy machine from failing a run; no gain was measured. It is off because it misses stalls,
 	// and passes calls that the search gave up on: with the search's limit set to 1, it judged 4,081 of 45,451 and
-	// held. Give it in CI, and not to check the promises. See journal/checking-the-promises-after-the-fixes.md.
+	// held. Give it in CI, and not to check the promises. See journal/reviews/checking-the-promises-after-the-fixes.md.
 	safety := flag.Bool("safety", false, "judge only the rules that a slow machine cannot break")
 	again := flag.String("judge", "", "run nothing, and judge the record in this `folder` again")
 	flag.Parse()

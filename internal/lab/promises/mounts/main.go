@@ -67,7 +67,7 @@ func main() {
 	flag.BoolVar(&o.keep, "keep", false, "keep the record and the logs even if all is well")
 	// -safety keeps a busy machine from failing a run; no gain was measured. It is off because it misses calls
 	// that fail or hang. Give it in CI, and not to check the promises. See "The short runs in CI" in
-	// journal/checking-the-promises-after-the-fixes.md.
+	// journal/reviews/checking-the-promises-after-the-fixes.md.
 	flag.BoolVar(&o.safety, "safety", false, "judge only the workloads' own rules, and not whether calls failed or hung")
 	flag.Parse()
 

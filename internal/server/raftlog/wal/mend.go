@@ -15,7 +15,7 @@ const (
 )
 
 // unflip makes the bad record at the start of data whole, in place, if one flipped bit is all that is wrong with it.
-// See journal/a-flipped-bit-passed-for-a-torn-write.md.
+// See journal/bugs/a-flipped-bit-passed-for-a-torn-write.md.
 func unflip(data []byte, salt uint32) (record, bool) {
 	if len(data) < headerSize {
 		return record{}, false

@@ -1,0 +1,19 @@
+# Dead devices' pins pile up
+
+Date: 2027-01-09. Status: open.
+
+**Found by** a review of the documents. By arithmetic, newcomers get no answer from about a million pins on.
+
+**Cause.** Only a device's own signature ends its pins, and one that is revoked or lost never signs again.
+
+**Tried, in `model/pins`.** Each rule below was built there, and its search finds the failure.
+
+| rule | result |
+| --- | --- |
+| Pins expire. | A false alarm. |
+| A revocation ends its device's pins. | A false alarm, or [a hidden fork](../pins.md#simpler-designs-that-fail) if it also raises `seen`. |
+| A revocation keeps only the newest, as the test asks (`revokedKeepAll`). | A false alarm. The device's note may name any of its pins, since it need not have received the later receipts. |
+
+So while notes are judged as they are, every pin must stay. Moving old pins behind a hash might spare newcomers their size, but changes headers and notes. That was not built.
+
+**Test.** `TestARevokedDeviceLeavesAtMostOnePin` is expected to fail.
