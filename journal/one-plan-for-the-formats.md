@@ -53,3 +53,5 @@ So a header says its own form. Tests also demand a ledger's version and services
 
 **After c5aac43.** Its formats are frozen as `v9` and `cluster-c5aac43`. The fixes since share one step: apply 7, ledger 9, `forkguard8/*`, `forkguard-blocks/5`,
 and a new name for each of the log's services, so that nodes which apply differently never share a log.
+
+**After 2f4f95cf.** The changes since share one step again: apply 8, ledger 10, `forkguard9/*`, `forkguard-blocks/6`, and a new name for each of the log's services.

@@ -232,7 +232,8 @@ const (
 	ApplyZones         = 5 // nodes can have zones, and rules can be scratch
 	ApplyTokens        = 6 // users can make tokens, and jobs work under them
 	ApplyBars          = 7 // a purge bars its roots first, and a job may do only what its token's maker may
-	ApplyVersion       = ApplyBars
+	ApplyLeavers       = 8 // revoking a user ends his rights for good
+	ApplyVersion       = ApplyLeavers
 )
 
 // Settings are the policy's single values.

@@ -11,7 +11,7 @@ import (
 )
 
 // Service is the block service.
-const Service wire.Service = "forkguard-blocks/5"
+const Service wire.Service = "forkguard-blocks/6"
 
 // The calls. Only nodes make StoreLocal, HaveLocal, HaveRemote, Rescue, Sizes, Ping, Uploads, Freed, Refill and Store.
 const (

@@ -135,11 +135,11 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/12"
-	serviceBulk     wire.Service = "forkguard-order-bulk/7"
-	serviceFeed     wire.Service = "forkguard-order-feed/7"
-	serviceRelay    wire.Service = "forkguard-order-relay/6"
-	serviceSnapshot wire.Service = "forkguard-order-snapshot/6"
+	serviceControl  wire.Service = "forkguard-order-control/13"
+	serviceBulk     wire.Service = "forkguard-order-bulk/8"
+	serviceFeed     wire.Service = "forkguard-order-feed/8"
+	serviceRelay    wire.Service = "forkguard-order-relay/7"
+	serviceSnapshot wire.Service = "forkguard-order-snapshot/7"
 )
 
 // Services are those whose connections Serve takes.
