@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -43,5 +44,30 @@ func TestANodeCannotHoldACallForEverWithBeats(t *testing.T) {
 	defer cancel()
 	if caller.Call(ctx, wire.CallGrants, nil, nil); s.ctx.Err() != nil {
 		t.Error("it did")
+	}
+}
+
+func TestADeviceHangsUpOnceItHasItsKeys(t *testing.T) {
+	s := newStage(t)
+	conns := make(chan *wire.Conn, 1)
+	s.delay = func(c *wire.Conn) { conns <- c }
+	fx.Must(s.bob.Grants(s.ctx, func([]format.Grant) bool { return true }))
+	select {
+	case <-(<-conns).Context().Done():
+	case <-time.After(archiveIdle):
+		t.Error("the connection stays")
+	}
+}
+
+func TestFetchingKeysCutsNoOtherCallShort(t *testing.T) {
+	s, calls := newStage(t), new(atomic.Int32)
+	s.delay = func(c *wire.Conn) {
+		if calls.Add(1) == 1 {
+			s.bob.Grants(s.ctx, func([]format.Grant) bool { return true })
+			beat(c, 3*idleAfterGrants)
+		}
+	}
+	if _, err := s.bob.history.consistencyProof(s.ctx, 1, s.Head(1)); err != nil || calls.Load() != 2 {
+		t.Errorf("%d calls: %v", calls.Load(), err)
 	}
 }

@@ -1,8 +1,10 @@
 package device
 
 import (
+	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
@@ -32,10 +34,10 @@ func (d *core) keepTrail(from *format.Checkpoint, parts []verify.Subtree) {
 	}
 }
 
-// A trailWriter is guarded by the device's mutex.
+// A trailWriter is guarded by the device's mutex. It keeps no file open, since a process may have thousands of devices.
 type trailWriter struct {
 	dir   string
-	file  *os.File
+	path  string         // of the file, once the next two are known
 	cells int            // in the file
 	last  verify.Subtree // its last cell
 }
@@ -56,7 +58,10 @@ func (w *trailWriter) add(head *format.Checkpoint, parts []verify.Subtree) error
 	for _, part := range parts {
 		data = appendCell(data, part)
 	}
-	if _, err := w.file.WriteAt(data, int64(w.cells*cellSize)); err != nil {
+	if err := writeFileAt(w.path, data, int64(w.cells*cellSize)); err != nil {
+		if os.IsNotExist(err) {
+			w.path = ""
+		}
 		return err
 	}
 	w.cells += len(data) / cellSize
@@ -64,46 +69,54 @@ func (w *trailWriter) add(head *format.Checkpoint, parts []verify.Subtree) error
 	return nil
 }
 
-// makeRoom leaves a file open that is not full.
+// writeFileAt runs for most replies, so it does without an os.File, which takes five more system calls.
+func writeFileAt(path string, data []byte, offset int64) error {
+	fd, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer syscall.Close(fd)
+	written, err := syscall.Pwrite(fd, data, offset)
+	if err == nil && written < len(data) {
+		return io.ErrShortWrite
+	}
+	return err
+}
+
+// makeRoom leaves a file that is not full.
 func (w *trailWriter) makeRoom() error {
-	if w.file == nil {
-		if err := w.open(); err != nil {
+	if w.path == "" {
+		if err := w.findEnd(); err != nil {
 			return err
 		}
 	}
 	if w.cells < fileCells {
 		return nil
 	}
-	w.file.Close()
-	w.file = nil
+	w.path = ""
 	if err := os.Rename(filepath.Join(w.dir, trailFile), filepath.Join(w.dir, oldTrailFile)); err != nil {
 		return err
 	}
-	return w.open()
+	return w.findEnd()
 }
 
-func (w *trailWriter) open() error {
+// findEnd creates the file if there is none.
+func (w *trailWriter) findEnd() error {
 	file, err := os.OpenFile(filepath.Join(w.dir, trailFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
+	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		file.Close()
 		return err
 	}
-	*w = trailWriter{dir: w.dir, file: file, cells: int(info.Size()) / cellSize}
+	*w = trailWriter{dir: w.dir, path: file.Name(), cells: int(info.Size()) / cellSize}
 	last := make([]byte, cellSize)
 	if _, err := file.ReadAt(last, int64((w.cells-1)*cellSize)); err == nil {
 		w.last = cellAt(last)
 	}
 	return nil
-}
-
-func (w *trailWriter) close() {
-	if w.file != nil {
-		w.file.Close()
-	}
 }
 
 func appendCell(data []byte, s verify.Subtree) []byte {

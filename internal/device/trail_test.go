@@ -20,7 +20,6 @@ type walker struct {
 func newWalker(t *testing.T) *walker {
 	w := &walker{core: newDevice(Config{Dir: t.TempDir()}).core, t: t}
 	w.verifier = verify.Client{Key: fx.Key("walker"), KeptTrails: w.keptTrails}
-	t.Cleanup(w.trail.close)
 	return w
 }
 
@@ -41,7 +40,6 @@ func (w *walker) walk(epochs int) format.Head {
 }
 
 func (w *walker) restart() {
-	w.trail.close()
 	w.trail = trailWriter{dir: w.config.Dir}
 }
 
