@@ -60,7 +60,9 @@ func newDevTrace(a *app) *cobra.Command {
 		Short: "Generate a workload for dev load",
 		Long: `Write tree.tsv and ops.tsv into DIR. The kinds:
 
-  peak     builds and developers: many stats and misses, mostly small files
+  peak     builds and developers: many stats and misses, mostly small files. A few
+           devices make most of the traffic, and any device may have a burst
+  steady   the peak with no such bursts: 1% of the users, all alike, make half of it
   crowd    the peak, with 90% of the updates from 200 users in one directory
   writes   1 KB saves alone, evenly from all users
   churn    the peak's updates and a tenth of its reads, on a tree that keeps its size

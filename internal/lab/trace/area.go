@@ -72,5 +72,5 @@ func (t *traffic) writesIn(user int) *area {
 
 // saveShared replaces a file of the tree that all read.
 func (t *traffic) saveShared() {
-	t.emit(t.write(t.user(), t.path(t.file(t.shared))))
+	t.emit(t.write(t.user(updateSkew), t.path(t.file(t.shared))))
 }

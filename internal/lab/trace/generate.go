@@ -23,7 +23,7 @@ const (
 // Profiles names the kinds of traffic that can be generated.
 var Profiles = []string{
 	"peak", "crowd", "writes", "churn", "faults", "vouchers", "return", "solo", "private", "readmostly",
-	"bursts", "chains", "even", "hot", "open",
+	"bursts", "chains", "even", "hot", "open", "steady",
 }
 
 // A Recipe says what to generate. Equal recipes give equal traces.

@@ -2,7 +2,6 @@ package trace
 
 import (
 	"iter"
-	"math"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -36,6 +35,8 @@ type traffic struct {
 	shared    *area
 	own       []*area // by user, in the profiles that have them
 	returning int     // users who are back, in the "return" profile
+
+	readBurst, updateBurst burst
 }
 
 func (g *generator) Ops() iter.Seq2[Line, error] { return g.ops(func(int) bool { return true }) }
@@ -79,7 +80,7 @@ type activity struct {
 
 func (t *traffic) activities() []activity {
 	const builds, sweeps = PeakUpdates / 10, PeakReads / 20 / sweepStats
-	reading := activity{PeakReads - builds*buildReads - sweeps*sweepStats, func() { t.emit(t.read(t.user())) }}
+	reading := activity{PeakReads - builds*buildReads - sweeps*sweepStats, func() { t.emit(t.read(t.reader())) }}
 	updating, building, sweeping := activity{PeakUpdates - 2*builds, t.update}, activity{builds, t.build}, activity{sweeps, t.sweep}
 	switch t.Profile {
 	case "writes":
@@ -90,8 +91,8 @@ func (t *traffic) activities() []activity {
 		return []activity{{PeakUpdates / chainSteps, t.chain}}
 	case "hot":
 		return []activity{
-			{PeakReads, func() { t.emit(Line{User: t.user(), Op: Read, Path: t.hotFile()}) }},
-			{PeakUpdates, func() { t.emit(Line{User: t.user(), Op: Write, Path: t.hotFile(), Size: 1024}) }},
+			{PeakReads, func() { t.emit(Line{User: t.user(readSkew), Op: Read, Path: t.hotFile()}) }},
+			{PeakUpdates, func() { t.emit(Line{User: t.user(updateSkew), Op: Write, Path: t.hotFile(), Size: 1024}) }},
 		}
 	case "churn":
 		return []activity{updating, building}
@@ -109,21 +110,21 @@ func (t *traffic) activities() []activity {
 }
 
 // hold emits traffic at a multiple of the peak until end. One tenth of a
-// second in twenty is a burst at half as much again, or in the "bursts" profile one in five at five times as much.
+// second in twenty is a surge at half as much again, or in the "bursts" profile one in five at five times as much.
 func (t *traffic) hold(scale float64, end time.Duration) {
 	const slice = 100 * time.Millisecond
-	burst, burstOdds := 1.5, 20
+	surge, surgeOdds := 1.5, 20
 	if t.Profile == "bursts" {
-		burst, burstOdds = 5, 5
+		surge, surgeOdds = 5, 5
 	}
 	activities, total := t.activities(), 0.0
 	for _, a := range activities {
 		total += a.rate
 	}
 	for t.now < end && !t.done {
-		rate := scale * total / (1 + (burst-1)/float64(burstOdds))
-		if t.rng.IntN(burstOdds) == 0 {
-			rate *= burst
+		rate := scale * total / (1 + (surge-1)/float64(surgeOdds))
+		if t.rng.IntN(surgeOdds) == 0 {
+			rate *= surge
 		}
 		for until := min(t.now+slice, end); !t.done; {
 			t.now = min(until, t.now+time.Duration(t.rng.ExpFloat64()/rate*1e9))
@@ -181,27 +182,13 @@ func (t *traffic) emit(l Line) {
 	t.done = t.done || !t.yield(l, nil)
 }
 
-// user draws a user: 1% of them make half the traffic, unless the profile is "even" or "open".
-func (t *traffic) user() int {
-	n := t.present()
-	if t.Profile == "even" || t.Profile == "open" {
-		return t.rng.IntN(n)
-	}
-	busy := max(1, n/100)
-	if n == busy || t.rng.IntN(2) == 0 {
-		return t.rng.IntN(busy)
-	}
-	return busy + t.rng.IntN(n-busy)
-}
-
 // file draws a file by Zipf's law with a flattened top. Multiplying by a
 // prime scatters the popular ones over the tree.
 func (t *traffic) file(in *area) int { return t.fileAt(in, t.rng.Float64()) }
 
 func (t *traffic) fileAt(in *area, draw float64) int {
 	const flat, prime = 50, 2_654_435_761
-	rank := flat*math.Pow(1+float64(in.files)/flat, draw) - flat
-	return in.firstFile + int((uint64(rank)*prime+t.Seed%prime)%uint64(in.files))
+	return in.firstFile + int((uint64(zipf(in.files, flat, draw))*prime+t.Seed%prime)%uint64(in.files))
 }
 
 func (t *traffic) anyDir(in *area) string { return in.dirs[t.rng.IntN(len(in.dirs))] }
@@ -245,7 +232,7 @@ func (t *traffic) write(user int, path string) Line {
 }
 
 func (t *traffic) update() {
-	user, churn := t.user(), t.Profile == "churn"
+	user, churn := t.updater(), t.Profile == "churn"
 	in := t.writesIn(user)
 	switch pick := t.rng.IntN(100); {
 	case churn && len(in.made) > churnFiles:
@@ -298,7 +285,7 @@ func (t *traffic) take(paths *[]string) string {
 // build is a compiler's step: each operation waits for the one before, and
 // the output is written under one name and renamed to another.
 func (t *traffic) build() {
-	user := t.user()
+	user := t.user(updateSkew)
 	for i := range buildReads {
 		l := t.read(user)
 		l.Chained = i > 0
@@ -318,7 +305,7 @@ func (t *traffic) build() {
 
 // chain is a long script, in which each operation waits for the one before.
 func (t *traffic) chain() {
-	user := t.user()
+	user := t.user(readSkew)
 	for i := range chainSteps * (buildReads + 1) {
 		var l Line
 		if i%(buildReads+1) < buildReads {
@@ -335,7 +322,7 @@ func (t *traffic) hotFile() string { return t.path(t.rng.IntN(min(t.Files, hotFi
 
 // sweep is one user asking about many neighbouring files at once.
 func (t *traffic) sweep() {
-	user := t.user()
+	user := t.user(readSkew)
 	in := t.readsIn(user)
 	first := t.file(in) - in.firstFile
 	for i := range sweepStats {
