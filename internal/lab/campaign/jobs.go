@@ -28,14 +28,23 @@ var jobFaults = []fault{
 	{name: "jobs-key-rotation", weight: 1, strike: withJobs((*trial).rotateKeys)},
 }
 
+var tokenKinds = []client.TokenSpec{
+	{Confirm: client.ConfirmBySeal},
+	{Confirm: client.ConfirmByColleagues},
+	{Confirm: client.ConfirmByColleagues, SharedKeys: true},
+	{Confirm: client.ConfirmBySeal, SharedKeys: true},
+}
+
 // withJobs demands an answer to every call of a job, and none once its token is revoked.
 func withJobs(strike func(*trial) error) func(*trial) error {
 	return func(t *trial) error {
 		ctx, cancel := context.WithTimeout(t.ctx, 2*patience)
 		defer cancel()
 		maker := t.devices[1]
-		kind := []client.Confirmation{client.ConfirmByColleagues, client.ConfirmBySeal}[t.rand.IntN(2)]
-		token, info, err := maker.CreateToken(ctx, client.TokenSpec{Dirs: []string{workDir, protectedDir}, TTL: 30 * 24 * time.Hour, Confirm: kind, SharedKeys: true})
+		spec := tokenKinds[t.rand.IntN(len(tokenKinds))]
+		spec.Dirs = []string{workDir, protectedDir}
+		spec.TTL = 30 * 24 * time.Hour
+		token, info, err := maker.CreateToken(ctx, spec)
 		if err != nil {
 			return err
 		}

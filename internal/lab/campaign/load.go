@@ -31,12 +31,16 @@ type cast struct {
 
 func (c *cast) home(name string) string { return filepath.Join(c.dir, name) }
 
-// prepare makes the directories that all work is in.
+// prepare makes the directories that all work is in. Each has keys of its own, as a token demands by default.
 func (c *cast) prepare(ctx context.Context) error {
 	if _, err := c.admin.Apply(ctx, client.EnsureDir(workDir, client.Attr{}), client.EnsureDir(protectedDir, client.Attr{})); err != nil {
 		return err
 	}
-	return c.admin.SetRule(ctx, client.Rule{Path: protectedDir, Writers: []string{client.Everyone}, Protected: true})
+	everyone := []string{client.Everyone}
+	if err := c.admin.SetRule(ctx, client.Rule{Path: workDir, Readers: everyone, Writers: everyone}); err != nil {
+		return err
+	}
+	return c.admin.SetRule(ctx, client.Rule{Path: protectedDir, Readers: everyone, Writers: everyone, Protected: true})
 }
 
 func numbered(prefix string, n int) (names []string) {
