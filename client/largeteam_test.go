@@ -68,7 +68,7 @@ func BenchmarkFirstRead(b *testing.B) {
 		newcomers = append(newcomers, fmt.Sprint("newcomer", i))
 	}
 	cluster.Enrol(newcomers...)
-	token, _, err := alice.CreateToken(ctx, client.TokenSpec{Dirs: []string{"/"}, TTL: time.Hour})
+	token, _, err := alice.CreateToken(ctx, client.TokenSpec{Dirs: []string{"/"}, TTL: time.Hour, Confirm: client.ConfirmBySeal})
 	check(err)
 	homes := map[string]func(round int) string{
 		"newcomer": func(round int) string { return cluster.Home(newcomers[round]) },

@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
@@ -61,16 +62,28 @@ type Confirmation uint8
 
 // The choices. See journal/two-kinds-of-token.md.
 const (
-	// ConfirmAuto is ConfirmByColleagues if the policy names enough listening devices to countersign, and otherwise ConfirmBySeal.
+	// ConfirmAuto is ConfirmByColleagues if the policy names enough listening devices to countersign. Otherwise it fails
+	// with [ErrNoListeners], unless the home has "settings unattended-tokens yes".
 	ConfirmAuto Confirmation = iota
 	// ConfirmByColleagues makes a job's note prove any fork, but fails the job while too few colleagues are connected.
 	ConfirmByColleagues
-	// ConfirmBySeal needs nobody. Such an unattended job's note may need a server to prove a fork.
+	// ConfirmBySeal needs nobody. Servers can let such an unattended job succeed on a branch that they throw away.
 	ConfirmBySeal
 )
 
-func (c Confirmation) isUnattended(p *state.Policy) bool {
-	return c == ConfirmBySeal || c == ConfirmAuto && !p.ListenersCountersign()
+// ErrNoListeners refuses a token whose kind was left open. It is an [ErrInvalid].
+var ErrNoListeners = because(ErrInvalid, "too few listeners are named to countersign its jobs, so choose whether it is to be countersigned or unattended")
+
+// isUnattended is true only by the user's choice, since servers can throw away the work of such a job.
+func (c Confirmation) isUnattended(p *state.Policy, dir home.Dir) (bool, error) {
+	if c != ConfirmAuto || p.ListenersCountersign() {
+		return c == ConfirmBySeal, nil
+	}
+	settings, err := dir.Settings()
+	if err == nil && !settings.UnattendedTokens {
+		err = ErrNoListeners
+	}
+	return err == nil, err
 }
 
 // TokenInfo describes a token, and holds no secret.
@@ -178,7 +191,7 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 	t := &token{seed: secret.New(), head: c.device.HeadForToken()}
 	t.grant = format.TokenGrant{
 		Maker: me, Name: spec.Name, Key: t.key().Public(), WrapKey: secret.NewIdentity(t.key()).Public(),
-		ReadOnly: spec.ReadOnly, Confined: !spec.SharedKeys, Unattended: spec.Confirm.isUnattended(p), Generation: p.Settings.Generation, Since: t.head.Size(),
+		ReadOnly: spec.ReadOnly, Confined: !spec.SharedKeys, Generation: p.Settings.Generation, Since: t.head.Size(),
 		Expires: uint64(c.device.Now().Add(spec.TTL + time.Second - 1).Unix()),
 	}
 	for _, dir := range spec.Dirs {
@@ -200,6 +213,9 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 		return nil, because(ErrInvalid, "a token's paths can have %d names in all", format.MaxScopeTags)
 	}
 	if err := t.checkConfined(p); err != nil {
+		return nil, err
+	}
+	if t.grant.Unattended, err = spec.Confirm.isUnattended(p, c.keys.home); err != nil {
 		return nil, err
 	}
 	t.grant.Signature = c.key.Sign(t.grant.Claim(p.FS))

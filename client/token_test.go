@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ func startForJobs(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob 
 func (u user) token(spec client.TokenSpec) string {
 	u.t.Helper()
 	spec.TTL = time.Hour
+	spec.Confirm = cmp.Or(spec.Confirm, client.ConfirmBySeal)
 	if spec.Dirs == nil {
 		spec.Dirs = []string{"/build/out"}
 	}
@@ -247,7 +249,7 @@ func TestNamedListenersCountersignByDefaultAndAfterARestart(t *testing.T) {
 	for i, name := range []string{"alice", "bob"} {
 		alice.ok(alice.AddListener(alice.ctx, client.Listener{User: name, Addr: closedPort(t)}))
 		text, info, err := bob.CreateToken(bob.ctx, client.TokenSpec{Dirs: []string{"/build/out"}, TTL: time.Hour})
-		if err != nil || info.Unattended != (i == 0) {
+		if want := []error{client.ErrNoListeners, nil}[i]; !errors.Is(err, want) || info.Unattended {
 			t.Fatalf("with %d listeners: %+v, %v", i+1, info, err)
 		}
 		token = text

@@ -24,6 +24,19 @@ The maker first makes a fresh read. To hide the listeners from her is then a for
 An unattended job now seals before it succeeds. The model shows that this does not make its note prove a fork. It does have the job accept the head of its last receipt, and keeps its branch from being merged.
 It costs a job that only reads one slot, one structure and a round trip. Commands that ran in another's process had waited for nothing, and now wait too.
 
+## Nobody gets the weaker kind unasked
+
+Added 2027-01-10. The maker's policy chose the unattended kind whenever listeners were lacking, as in every new file system. So by default, hostile servers could discard a job that exited with 0.
+No job can prevent that alone: if it hears from nobody, a copy of the servers sends it the same bytes as the original would.
+
+| option | why not, or why |
+| --- | --- |
+| Always countersigned. | The first job of a small team waits 30 s and fails, after it has saved. |
+| The maker's device countersigns. | It has exited when the job starts, and one user is too few. |
+| `dev up` runs two listeners. | It mends no real cluster, and gives every test two vouchers that stay connected. |
+| Refuse, and name the kinds. | Safe, but the manual's first example of a cache, on `dev up`, would need a flag, as would each call in every script. |
+| **The same, with a setting that makes the choice once for a home.** | Chosen. It is the whole upgrade step. `dev up` sets it where the servers are the user's own processes and have no adversary. |
+
 ## A head in the token
 
 A job started from the genesis, as a newcomer does. So servers could show it any state since the token's policy, and it had a right to all kept history.

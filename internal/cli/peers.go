@@ -143,7 +143,10 @@ obeys them. An empty VALUE clears one.
   listen     the [HOST]:PORT at which long-running commands swap notes
   peers      colleagues' addresses to swap notes with, separated by commas
   moved      OLD=NEW addresses, separated by commas, of nodes that a restore has moved;
-             this device calls NEW wherever the policy says OLD`,
+             this device calls NEW wherever the policy says OLD
+  unattended-tokens
+             "yes" to have 'token create' make an unattended token, and not fail,
+             if too few listeners are named to countersign jobs`,
 		Example: `  forkguard settings on-alarm 'echo "$FORKGUARD_ALARM" | mail -s fork security@example.com'`,
 		Args:    cobra.MaximumNArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -165,6 +168,7 @@ obeys them. An empty VALUE clears one.
 			sync := map[bool]string{false: "reads", true: "saves"}[s.SyncSaves && (s.SealLater || s.SealFirst)]
 			seal := map[bool]string{false: "auto", true: "always"}[s.SealFirst]
 			leases := map[bool]string{false: "yes", true: "no"}[s.NoLeases]
+			unattended := map[bool]string{false: "no", true: "yes"}[s.UnattendedTokens]
 			var moves []string
 			for _, old := range slices.Sorted(maps.Keys(s.Moved)) {
 				moves = append(moves, old+"="+s.Moved[old])
@@ -172,11 +176,11 @@ obeys them. An empty VALUE clears one.
 			if asJSON {
 				return printFields(a.stdout, true, []field{
 					{"on-alarm", s.OnAlarm}, {"vouches", vouches}, {"leases", leases}, {"sync", sync}, {"seal", seal},
-					{"listen", s.Listen}, {"peers", orEmpty(s.Peers)}, {"moved", orEmpty(moves)},
+					{"listen", s.Listen}, {"peers", orEmpty(s.Peers)}, {"moved", orEmpty(moves)}, {"unattended-tokens", unattended},
 				})
 			}
-			_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nleases %s\nsync %s\nseal %s\nlisten %s\npeers %s\nmoved %s\n",
-				s.OnAlarm, vouches, leases, sync, seal, s.Listen, strings.Join(s.Peers, ","), strings.Join(moves, ","))
+			_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nleases %s\nsync %s\nseal %s\nlisten %s\npeers %s\nmoved %s\nunattended-tokens %s\n",
+				s.OnAlarm, vouches, leases, sync, seal, s.Listen, strings.Join(s.Peers, ","), strings.Join(moves, ","), unattended)
 			return err
 		},
 	}
@@ -197,6 +201,11 @@ func changeSetting(s *home.Settings, name, value string) (err error) {
 			return usagef("leases is yes or no")
 		}
 		s.NoLeases = value == "no"
+	case "unattended-tokens":
+		if value != "yes" && value != "no" && value != "" {
+			return usagef("unattended-tokens is yes or no")
+		}
+		s.UnattendedTokens = value == "yes"
 	case "sync":
 		s.SyncSaves = value == "saves"
 		s.SealLater = !s.SealFirst

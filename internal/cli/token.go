@@ -111,8 +111,9 @@ will do, and the token decrypts everything else that has the same readers. Revok
 token does not take back the keys that it holds.
 
 If the team has named listening devices of as many users as must vouch, a job succeeds only
-once those have countersigned the history that it was shown. Otherwise it succeeds once its
-own seal is acknowledged, and its note may then need a server to prove a fork.`,
+once those have countersigned the history that it was shown. Otherwise you must choose:
+a --countersigned job waits for any colleagues' devices that stay connected. An --unattended
+job waits for nobody, so servers can let it succeed on a branch that they throw away.`,
 		Example:           "  FORKGUARD_TOKEN=$(forkguard token create --ttl 2h --name nightly /build/out) ./build.sh",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
@@ -137,6 +138,9 @@ own seal is acknowledged, and its note may then need a server to prove a fork.`,
 				if shared, ok := errors.AsType[*client.SharedKeysError](err); ok {
 					return advisedError{err, adviceOnSharedKeys(shared)}
 				}
+				if errors.Is(err, client.ErrNoListeners) {
+					return advisedError{err, adviceOnKinds}
+				}
 				if err != nil {
 					return err
 				}
@@ -150,9 +154,16 @@ own seal is acknowledged, and its note may then need a server to prove a fork.`,
 	cmd.Flags().BoolVar(&spec.ReadOnly, "read-only", false, "let it change nothing")
 	cmd.Flags().BoolVar(&spec.SharedKeys, "shared-keys", false, "accept directories whose keys also decrypt others")
 	cmd.Flags().BoolVar(&countersigned, "countersigned", false, "have its jobs wait for colleagues' devices, even if none are named")
-	cmd.Flags().BoolVar(&unattended, "unattended", false, "have its jobs wait for nobody, even if listening devices are named")
+	cmd.Flags().BoolVar(&unattended, "unattended", false, "have its jobs wait for nobody, though servers can then throw their work away")
 	cmd.Flags().StringVar(&spec.Name, "name", "", "what to call it in lists")
 	return cmd
+}
+
+var adviceOnKinds = []string{
+	"An administrator can name listeners with 'forkguard listener add', and tokens are then countersigned. Or give one of these:",
+	"  --countersigned   its jobs fail unless colleagues' devices are connected, such as mounts",
+	"  --unattended      its jobs need nobody, but hostile servers can throw their work away unnoticed",
+	"'forkguard settings unattended-tokens yes' makes the second choice for all of this device's tokens.",
 }
 
 func adviceOnSharedKeys(e *client.SharedKeysError) []string {

@@ -7,7 +7,7 @@ Date: 2027-01-09. Status: open.
 **The job exits with 0.** Let nobody but the job be connected. Honest servers serve it, and it must succeed, since that is what an unattended token is for.
 Hostile servers copy their data first, serve it in just that way from the copy, and delete the copy. No check in the job can tell these apart.
 Only a word from somebody else can, and a job that waits for that is a countersigned one. [That is the default](../two-kinds-of-token.md) wherever the policy names somebody to wait for.
-Test: `a-forked-unattended-job-succeeds`.
+Such a token is now [made only on request](../two-kinds-of-token.md#nobody-gets-the-weaker-kind-unasked). Test: `no-token-is-unattended-unless-its-maker-says-so`.
 
 **Its report is lost.** To a listener, a job whose datagram was dropped is the same as no job. The job could send it until it is acknowledged, but whoever runs the network drops those too,
 and to the job that is the same as a listener that is down. If it then fails, it is a countersigned job again. If it succeeds, the fork is as hidden as before.

@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/server/node"
 )
@@ -112,7 +113,7 @@ func (c *Cluster) found(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.rememberRootKey(admin); err != nil {
+	if err := c.setUpHome(admin); err != nil {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(c.dir, "genesis"), genesis, 0o644); err != nil {
@@ -121,12 +122,18 @@ func (c *Cluster) found(ctx context.Context) error {
 	return c.store("cluster.json", c.spec)
 }
 
-// rememberRootKey tells a user's home where the root key is, in a way that holds if the cluster's folder is moved.
-func (c *Cluster) rememberRootKey(user string) error {
+// setUpHome tells a user's home where the root key is, in a way that holds if the cluster's folder is moved.
+// The servers are the user's own, so unless they are hostile, his jobs need no countersignatures.
+func (c *Cluster) setUpHome(user string) error {
+	rootKey := filepath.Join("..", "..", rootKeyFile)
 	if c.spec.UsersDir != "" {
-		return client.RememberRootKeys(c.Home(user), c.RootKey())
+		rootKey = c.RootKey()
 	}
-	return client.RememberRootKeys(c.Home(user), filepath.Join("..", "..", rootKeyFile))
+	return home.Dir(c.Home(user)).ChangeSettings(func(s *home.Settings) error {
+		s.RootKeys = []string{rootKey}
+		s.UnattendedTokens = c.spec.Hostile == nil
+		return nil
+	})
 }
 
 // enrol gives a home to those of the users who have none, with one amendment.
@@ -159,7 +166,7 @@ func (c *Cluster) makeHomes(users []string, invitation string) ([]client.Request
 			if requests[i], err = client.NewDevice(c.Home(user), user, "dev", nil); err != nil {
 				return err
 			}
-			if err := c.rememberRootKey(user); err != nil {
+			if err := c.setUpHome(user); err != nil {
 				return err
 			}
 			return client.Accept(c.Home(user), invitation)

@@ -5,9 +5,9 @@ exits() { local want=$1; shift; "$@"; local code=$?; [[ $code == $want ]] || { e
 job() { local name=$1; shift; FORKGUARD_TOKEN=$token "$FG" --home $T/$name "$@"; }
 "$FG" dev up $C --nodes 3 --hostile >/dev/null 2>&1 || exit 2
 echo built >$T/file; keyed /out || exit 2
-strict=$(as bob token create --countersigned /out) && token=$(as bob token create /out) || exit 2
+strict=$(as bob token create --countersigned /out) && token=$(as bob token create --unattended /out) || exit 2
 exits 0 job honest put $T/file /out/f
-alices=$(as alice token create /out) && "$FG" dev attack $C corrupt alice || exit 2
+alices=$(as alice token create --unattended /out) && "$FG" dev attack $C corrupt alice || exit 2
 token=$alices exits 4 job altered cat /out/f
 
 "$FG" dev attack $C fork bob || exit 2

@@ -11,7 +11,7 @@ build() {
   done
 }
 found 0 1 2; start 0 1 2; ready 0 1 2
-ada mkdir /out && ada rule set /out --readers everyone && token=$(ada token create /out) || exit 2
+ada mkdir /out && ada rule set /out --readers everyone && token=$(ada token create --unattended /out) || exit 2
 build first
 crash_together 0 1 2; start 0 1 2; ready 0 1 2
 build crashed
@@ -31,6 +31,6 @@ start 0 1 2; ready 0 1 2
 ada resume $(ada resume) || bug "resume fails"
 job ls /out 2>&1 | grep "from before an administrator" || bug "a restore has brought a revoked token back"
 JOB=$T/lasting job recover 2>&1 | grep "new token" || bug "a job is not told that it cannot recover"
-token=$(ada token create /out) || bug "no token can be made after the restore"
+token=$(ada token create --unattended /out) || bug "no token can be made after the restore"
 build restored
 ada audit && ada check >/dev/null || bug "audit or check fails"

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/lib.bash"
 ip link set lo up || exit 2
 "$FG" dev up $C --nodes 1 --hostile --users alice,bob,watch >/dev/null 2>&1 || exit 2
-keyed /out && as alice listener add watch 127.0.0.1:7070 && token=$(as bob token create /out) || exit 2
+keyed /out && as alice listener add watch 127.0.0.1:7070 && token=$(as bob token create --unattended /out) || exit 2
 "$FG" --home $C/users/watch listen 127.0.0.1:7070 2>$T/watch.log & PIDS="$PIDS $!"; disown
 for _ in $(seq 100); do grep -q 'swapping notes' $T/watch.log && break; sleep .1; done
 "$FG" dev attack $C fork bob || exit 2

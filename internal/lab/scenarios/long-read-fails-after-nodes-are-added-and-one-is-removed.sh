@@ -4,7 +4,7 @@
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2
 head -c 200M /dev/urandom >$T/f
-ada mkdir /d && ada put $T/f /d/f 2>/dev/null && token=$(ada token create --shared-keys --read-only /d 2>/dev/null) || bug "no file or no token"
+ada mkdir /d && ada put $T/f /d/f 2>/dev/null && token=$(ada token create --unattended --shared-keys --read-only /d 2>/dev/null) || bug "no file or no token"
 for j in 1 2 3; do
   ( FORKGUARD_TOKEN=$token "$FG" --home $T/job$j --timeout 60s cat /d/f 2>$T/said$j |
       { dd bs=1000 count=1 iflag=fullblock 2>/dev/null; touch $T/began$j; until [ -e $T/go ] || [ ! -d $T ]; do sleep .2; done; cat; } | cmp -s - $T/f
