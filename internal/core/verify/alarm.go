@@ -201,13 +201,16 @@ func (c *Client) CheckDivergence(lost *format.Checkpoint, d *proof.Divergence) e
 	if !split.holds() || !c.signedByChartered(&d.Head) {
 		return badProof("a node denies a head that was signed earlier, and proves nothing")
 	}
-	had, has := lost.Header.Number+1, d.Head.Header.Number+1
-	reason := fmt.Sprintf("the servers signed a history of %d epochs, and now show a different one: they have forked it or rewritten it", had)
+	whose := "a colleague's"
+	if lost.Head() == c.Newest().Head() {
+		whose = "this device's"
+	}
+	reason := fmt.Sprintf("the servers signed a history of %d epochs, and now show a different one: they have forked it or rewritten it", lost.Size())
 	switch {
 	case d.Head.Generation > lost.Generation:
-		reason = "the servers say that an administrator has gone on from another branch of the history than this device's"
-	case d.Consistency == nil:
-		reason = fmt.Sprintf("the servers signed a history of %d epochs, and now have only %d: they have rolled it back", had, has)
+		reason = "the servers say that an administrator has gone on from another branch of the history than " + whose
+	case d.Consistency == nil: // the probe proves the size before its own epoch, and the head may have grown since
+		reason = fmt.Sprintf("the servers signed a history of %d epochs, and later had only %d: they have rolled it back or forked it", lost.Size(), d.Probed.Header.Number)
 	}
 	return &Alarm{Reason: reason, Evidence: Evidence{Split: split}}
 }

@@ -11,3 +11,5 @@ func (n *Note) SignWith(key format.PrivateKey) {
 func (c *Client) FalseState(reason string) error { return c.falseState(reason) }
 
 func (c *Client) FindPolicyConflict(theirs *Note) *HeadConflict { return c.findPolicyConflict(theirs) }
+
+func (c *Client) ForkAlarm(e Evidence) error { return c.forkAlarm(e) }

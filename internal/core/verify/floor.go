@@ -86,10 +86,10 @@ func (c *Client) ConfirmPendingNote(head *format.Checkpoint, p *proof.Consistenc
 		return err
 	}
 	if x := (&HeadConflict{floor.VectorCheckpoint, c.VectorCheckpoint}); x.holds() {
-		return forkAlarm(Evidence{HeadConflict: x})
+		return c.forkAlarm(Evidence{HeadConflict: x})
 	}
 	if x := c.findPolicyConflict(floor); x != nil {
-		return forkAlarm(Evidence{HeadConflict: x})
+		return c.forkAlarm(Evidence{HeadConflict: x})
 	}
 	c.PendingNotes = c.PendingNotes[1:]
 	return nil

@@ -312,7 +312,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 		c.addFloor(theirs, isOwn)
 	}
 	if conflict != nil {
-		alarm := forkAlarm(*conflict)
+		alarm := c.forkAlarm(*conflict)
 		alarm.Charter = theirs.Charter
 		alarm.Endorsements = theirs.Endorsements
 		return Forked, alarm
@@ -345,9 +345,9 @@ func (c *Client) Inspect(fs format.Hash, note *Note) (isElsewhere, isNews bool) 
 	return verdict == Forked, len(trial.PendingNotes) > 0 && c.Policy != nil && !slices.ContainsFunc(c.Policy.Versions, isItsPolicy)
 }
 
-func forkAlarm(e Evidence) *Alarm {
+func (c *Client) forkAlarm(e Evidence) *Alarm {
 	reason := "the servers have shown this device and another one different histories: they have forked the file system"
-	if one, other := e.Branches(); one.Generation != other.Generation {
+	if one, other := e.Branches(); max(one.Generation, other.Generation) > c.Newest().Generation {
 		reason = "a colleague's note shows that an administrator has gone on from another branch of the history than this device's"
 	} else if e.PinConflict != nil && e.PinConflict.isAbsence() {
 		reason += ", or dropped the pin that would show whether they have"

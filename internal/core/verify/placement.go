@@ -35,7 +35,7 @@ func (c *Client) Place(r *format.Receipt) (Placement, error) {
 	case r.Size() <= 1 || !isOfGeneration || !slices.ContainsFunc(c.ownNodes(), signed):
 		return Unplaced, nil
 	case w.rulesOut(r):
-		return Elsewhere, forkAlarm(Evidence{PinConflict: &PinConflict{*r, *w, *c.Newest()}})
+		return Elsewhere, c.forkAlarm(Evidence{PinConflict: &PinConflict{*r, *w, *c.Newest()}})
 	case w.holds(&r.Checkpoint):
 		return OnHistory, nil
 	case r.Size() > c.Size():
