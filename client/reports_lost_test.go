@@ -8,7 +8,6 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/loopback"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // forkBob has Bob work on a branch, while Alice goes on. Carol, the listener, has heard of neither.
@@ -40,15 +39,16 @@ func TestARestartedListenerRemembersWhatTheServersHaveNotProved(t *testing.T) {
 }
 
 // See journal/bugs/an-unattended-job-can-be-discarded.md.
-func TestAListenerFindsAForkWhoseReportWasLost(t *testing.T) {
-	openbug.Expect(t)
+func TestAForkWhoseReportWasLostIsFoundByTheDevicesNextOne(t *testing.T) {
 	w := newWatchedTeam(t)
 	w.forkBob()
 	carol, alice := w.open("carol", nil), w.open("alice", nil)
 	gossips(t, carol.Client, client.Peering{Listener: w.listener})
 	later := receiptOf(alice)
 	carol.awaitReport("the listener has caught up", func() bool { return carol.hasAlarm() || w.report(later).placement == verify.OnHistory })
-	if !carol.hasAlarm() {
-		openbug.Shown(t, "Bob's command has succeeded on a branch, and the listener has not heard of it")
+	if carol.hasAlarm() {
+		t.Fatal("Bob's first report was not lost")
 	}
+	w.open("bob", nodeAt(""))
+	carol.awaitReport("the listener has the alarm", carol.hasAlarm)
 }

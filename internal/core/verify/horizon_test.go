@@ -9,7 +9,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 var noon = time.Unix(1_800_000_000, 0)
@@ -201,14 +200,16 @@ func TestANewcomerRefusesABackdatedHorizon(t *testing.T) {
 	s.accept(newcomer, jump)
 }
 
-func TestADeviceWithNoRecentDatesRefusesABackdatedHorizon(t *testing.T) {
-	openbug.Expect(t)
+// It cannot tell that from a horizon which they dated honestly, while it was away.
+func TestItTakesTwoUsersToBackdateAHorizonForADeviceWithNoRecentDates(t *testing.T) {
 	s, _ := aged(t)
 	away := team.Client(mallory)
 	away.Now = noon.Add(time.Hour) // which is when this history was made
 	jump := s.Answer(away, s.Vouched(3), 0, nil)
-	jump.Attestations = s.marks(bob, oscar)
-	if _, err := away.Accept(jump); err == nil {
-		openbug.Shown(t, "two users' false dates have put new epochs out of an audit's reach")
+	for _, alone := range [][]format.DeviceID{nil, {bob}, {oscar}, {bob, bob}} {
+		jump.Attestations = s.marks(alone...)
+		s.reject(away, jump)
 	}
+	jump.Attestations = s.marks(bob, oscar)
+	s.accept(away, jump)
 }

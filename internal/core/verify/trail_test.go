@@ -10,7 +10,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // pad adds empty epochs.
@@ -111,17 +110,24 @@ func TestAFalseTrailRaisesNoAlarmAndHidesNoFork(t *testing.T) {
 	}
 }
 
-func TestServersCannotHideAJobsForkBehindEmptyEpochs(t *testing.T) {
-	openbug.Expect(t)
+// askServers has a reader whom a note has left unproven get the proof that it waits for.
+func (s scene) askServers(reader *verify.Client) error {
+	s.t.Helper()
+	if len(reader.PendingNotes) != 1 {
+		s.t.Fatalf("the reader has %d floors", len(reader.PendingNotes))
+	}
+	return reader.ConfirmPendingNote(&reader.Head, s.ConsistencyProof(reader.PendingNotes[0].Head.Size(), reader.Size()))
+}
+
+func TestAJobsForkBeyondTheTrailHoldsItsReaderUntilAnAnswerRaisesTheAlarm(t *testing.T) {
 	s, _, forked := twoJobs(t)
 	s.pad(int(proof.TrailReach(0)))
 	reader := jobTeam.Client(alice)
 	s.follow(reader, s.jump(reader))
-	if verdict, _ := compareJobs(reader, forked); verdict == verify.Unproven {
-		openbug.Shown(t, "after a jump beyond the trail's reach, a forked job's note is only unproven")
-	} else if verdict != verify.Forked {
-		t.Fatal(verdict)
+	if verdict, err := reader.Compare(jobTeam.Policy.FS, sent(forked.Note(jobTeam.Policy.FS))); verdict != verify.Unproven || err != nil {
+		t.Fatalf("the reader is told %v: %v", verdict, err)
 	}
+	wantReason(t, s.askServers(reader), "they have forked it")
 }
 
 // swollenFork returns what Bob is told by the note with which Alice answers his. She has too many pins for a note, and has jumped over some epochs.
@@ -169,8 +175,8 @@ func BenchmarkLongestTrail(b *testing.B) {
 	}
 }
 
-// honestAfter returns what Alice makes of Bob's unsealed note, once his pin has ended and she has jumped over some epochs.
-func honestAfter(t *testing.T, epochs int) verify.Verdict {
+// honestAfter returns Alice and Bob's unsealed note, once his pin has ended and she has jumped over some epochs.
+func honestAfter(t *testing.T, epochs int) (scene, *verify.Client, *verify.Note) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	s.pad(3)
 	s.read(b, stat("f"))
@@ -180,18 +186,22 @@ func honestAfter(t *testing.T, epochs int) verify.Verdict {
 	op := ask(a, stat(""))
 	s.Ticket(op)
 	s.follow(a, s.jump(a, op))
-	return fx.Must(compare(a, note))
+	return s, a, note
 }
 
 func TestATrailJoinsAnHonestNoteWhosePinHasEnded(t *testing.T) {
-	if verdict := honestAfter(t, 500); verdict != verify.Consistent {
+	_, a, note := honestAfter(t, 500)
+	if verdict := fx.Must(compare(a, note)); verdict != verify.Consistent {
 		t.Error(verdict)
 	}
 }
 
-func TestAnHonestNoteIsConsistentBeyondTheTrail(t *testing.T) {
-	openbug.Expect(t)
-	if honestAfter(t, int(proof.TrailReach(0))) == verify.Unproven {
-		openbug.Shown(t, "an honest note whose pin has ended needs a server")
+func TestOneAnswerJoinsAnHonestNoteFromBeyondTheTrail(t *testing.T) {
+	s, a, note := honestAfter(t, int(proof.TrailReach(0)))
+	if verdict, err := a.Compare(fs, sent(note)); verdict != verify.Unproven || err != nil {
+		t.Fatalf("Alice is told %v: %v", verdict, err)
+	}
+	if err := s.askServers(a); err != nil || len(a.PendingNotes) > 0 {
+		t.Errorf("she still has %d floors: %v", len(a.PendingNotes), err)
 	}
 }

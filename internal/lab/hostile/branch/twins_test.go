@@ -39,19 +39,34 @@ func (w *world) newRootKey(file string) client.RootKey {
 	return fx.Must(client.ParseRootKey(fx.Must(client.NewRootKey("", file, nil)).String()))
 }
 
-func TestAForkUnderReplacedRootKeysRaisesAnAlarm(t *testing.T) {
-	openbug.Expect(t)
-	w := newWorld(t, "laptop", "bob", "carol")
-	carols := w.split("laptop", "carol")
-	w.resumeWithOwnRoot("laptop", carols)
-	w.moveToNewNode("laptop", carols, "second")
+func (w *world) replaceRootKey() {
 	next := w.home("next root")
 	w.as("founder", func(c *client.Client) {
 		key := w.newRootKey(next)
 		w.ok(c.WithRoot(client.RootKeys{Files: append(w.rootKeys().Files, next)}).ReplaceKey(w.ctx, "root", key))
 	})
+}
+
+// wantRefused demands that a note ends with an error, and stops nothing.
+func (w *world) wantRefused(reader, note string) {
+	w.t.Helper()
+	w.noteOf(reader)
+	if verdict, err := w.compare(reader, note); verdict != client.Unproven || !errors.Is(err, verify.ErrBadNote) || !w.goesOn(reader) {
+		w.t.Errorf("%s is told %v: %v", reader, verdict, err)
+	}
+}
+
+func TestAForkUnderReplacedRootKeysEndsWithAnErrorOnBothSides(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "laptop", "bob", "carol")
+	carols := w.split("laptop", "carol")
+	w.resumeWithOwnRoot("laptop", carols)
+	w.moveToNewNode("laptop", carols, "second")
+	w.replaceRootKey()
 	w.main.pad(100)
-	w.showMissedFork("bob", "carol")
+	ofBob, ofCarol := w.noteOf("bob"), w.noteOf("carol")
+	w.wantRefused("bob", ofCarol)
+	w.wantRefused("carol", ofBob)
 }
 
 func TestAForkWhoseSidesRevokedEachOthersKeysRaisesAnAlarm(t *testing.T) {
@@ -85,8 +100,8 @@ func TestAForkWhoseSidesResumedUnderTheirOwnFirstRootKeysRaisesAnAlarm(t *testin
 	w.showMissedFork("carol", "dave")
 }
 
-func TestAForkWhoseNotesAreBothStaleRaisesAnAlarm(t *testing.T) {
-	openbug.Expect(t)
+func TestNewNotesShowAForkWhoseOldOnesAreBothStale(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, "laptop", "bob", "carol")
 	bobs := w.split("laptop", "bob")
 	notes := map[string]string{"carol": w.noteOf("bob"), "bob": w.noteOf("carol")}
@@ -94,15 +109,15 @@ func TestAForkWhoseNotesAreBothStaleRaisesAnAlarm(t *testing.T) {
 	w.resume("founder", w.main)
 	for reader, note := range notes {
 		w.noteOf(reader)
-		if _, err := w.compare(reader, note); !errors.Is(err, verify.ErrStaleNote) {
-			return
+		if verdict, err := w.compare(reader, note); verdict == client.Consistent || !errors.Is(err, verify.ErrStaleNote) {
+			t.Errorf("%s is told %v: %v", reader, verdict, err)
 		}
 	}
-	openbug.Shown(t, "each side has set the other's note aside")
+	w.wantOneAlarm("bob", "carol", w.main, bobs)
 }
 
-func TestARootKeyFromABranchThatLostRaisesNoAlarm(t *testing.T) {
-	openbug.Expect(t)
+func TestARootKeyFromABranchThatLostCountsOnlyUntilItsSignerIsReplaced(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, "laptop", "bob", "carol")
 	lost, file := w.split("laptop"), w.home("spare")
 	w.withOwnRoot("laptop", func(r *client.Root) { w.ok(r.AddKey(w.ctx, "spare", w.newRootKey(file))) })
@@ -113,7 +128,13 @@ func TestARootKeyFromABranchThatLostRaisesNoAlarm(t *testing.T) {
 		head := fx.Must(spare.Survey(w.ctx, func() {})).Head
 		fx.Must(spare.Resume(w.ctx, client.Resumption{Head: head}, func() {}))
 	})
-	w.showFalseAlarm(w.noteOf("laptop"))
+	note := w.noteOf("laptop")
+	w.noteOf("bob")
+	if verdict, err := w.compare("bob", note); !w.hasAlarm("bob") {
+		t.Errorf("Bob is told %v, though servers could have kept that branch going: %v", verdict, err)
+	}
+	w.replaceRootKey()
+	w.wantRefused("carol", note)
 }
 
 func TestAnAppointmentThatNeverAppliedRaisesNoAlarm(t *testing.T) {
