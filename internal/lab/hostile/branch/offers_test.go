@@ -9,7 +9,6 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -29,17 +28,16 @@ func stageWithDeals(t *testing.T) *stage {
 	return s
 }
 
-// interrupt has the founder give up on the first amendment that stalls picks, and reports whether that had a key for Carol.
-func (s *stage) interrupt(stalls func(*wire.Request) bool, change func(context.Context, *client.Client) error) bool {
+// interrupt has the founder give up on a change's first amendment, and returns the grants that the servers got with it.
+func (s *stage) interrupt(change func(context.Context, *client.Client) error) []format.Grant {
 	ctx, giveUp := context.WithCancel(s.ctx)
 	defer giveUp()
-	carol := s.deviceOf(s.keyOf("carol").Public())
-	var hadKey atomic.Bool
+	var grants atomic.Pointer[[]format.Grant]
 	s.swallows.Store(new(func(r *wire.Request) bool {
-		if r.Structure.Op != format.OpAmend || !stalls(r) {
+		if r.Structure.Op != format.OpAmend {
 			return false
 		}
-		hadKey.Store(slices.ContainsFunc(r.Grants, func(g format.Grant) bool { return g.Device == carol }))
+		grants.Store(new(slices.Clone(r.Grants)))
 		giveUp()
 		return true
 	}))
@@ -49,20 +47,30 @@ func (s *stage) interrupt(stalls func(*wire.Request) bool, change func(context.C
 	if err := change(ctx, c); err == nil || ctx.Err() == nil {
 		s.t.Fatal("no amendment was stalled:", err)
 	}
-	return hadKey.Load()
+	return *grants.Load()
 }
-
-func anyAmendment(*wire.Request) bool { return true }
 
 func addCarol(ctx context.Context, c *client.Client) error {
 	return c.SetRule(ctx, dealsFor("alice", "carol"))
 }
 
 // See journal/bugs/a-failed-attempt-left-a-key-in-use.md.
-func TestAFailedAttemptToAddAReaderSendsHerNoKey(t *testing.T) {
-	openbug.Expect(t)
-	if stageWithDeals(t).interrupt(anyAmendment, addCarol) {
-		openbug.Shown(t, "the servers have a key for Carol, who is no reader")
+func TestAFailedAttemptToAddAReaderSendsOnlyWhatWasSignedFor(t *testing.T) {
+	s := stageWithDeals(t)
+	s.as("founder", func(c *client.Client) { s.enrol(c, "dave") })
+	carol := s.deviceOf(s.keyOf("carol").Public())
+	before := s.state().Policy
+	deals := before.Rules[len(before.Rules)-1].ID
+	sent := before.NewestKey(deals).ID
+	grants := s.interrupt(addCarol)
+	if len(grants) != 1 || grants[0].Device != carol || grants[0].Key != sent {
+		t.Fatalf("the servers got %v, want only key %d for device %d", grants, sent, carol)
+	}
+	s.as("founder", func(c *client.Client) { s.ok(c.FinishKeyChange(s.ctx)) })
+	after := s.state().Policy
+	isReader := after.Contains(after.Rules[deals].Readers, after.Devices[carol].User)
+	if !isReader && after.NewestKey(deals).ID == sent {
+		t.Error("Carol is no reader, and the key that was wrapped to her is still in use")
 	}
 }
 
