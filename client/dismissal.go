@@ -26,7 +26,7 @@ const (
 	shortList = maxListed / format.MaxProtected / 4
 )
 
-// amendOrSplit is amend for an edit that revokes devices and demotes users, and does nothing else.
+// amendOrSplit is amend for an edit that revokes devices and demotes users. If the draft is a part, all else that it does must be small.
 func (c *Client) amendOrSplit(ctx context.Context, op, user string, edit func(*draft) error) error {
 	err := c.editAsAdmin(ctx, op, user, func(d *draft) error {
 		err := edit(d)
@@ -79,13 +79,13 @@ func (c *Client) dismissInParts(ctx context.Context, op, user string, edit func(
 func (c *Client) dismissPart(ctx context.Context, op, user string, edit func(*draft) error, mayCut bool) (isWhole bool, err error) {
 	isCut := false
 	err = c.editAsAdmin(ctx, op, user, func(d *draft) error {
+		d.isPart = true
 		if err := edit(d); err != nil {
 			return err
 		}
 		if !c.keepsItsRights(d) {
 			return because(ErrTooLarge, "that takes several amendments, so it must be done from a device that keeps its rights")
 		}
-		d.isPart = true
 		d.interim = true
 		isWhole = d.keepFirstDismissals(d.users[user], c.keys.editsPerPart)
 		isCut = d.shrinkRules(mayCut)

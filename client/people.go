@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -30,6 +32,7 @@ type User struct {
 	Admin   bool // can change the policy, and read everything
 	Vouches bool // counts as a voucher
 	Groups  []string
+	Rules   int // how many rules list the user by name
 	Devices []Device
 }
 
@@ -57,8 +60,9 @@ func publicPolicy(p *state.Policy) *Policy {
 	}
 	policy.VoucherGroup = voucherGroup(p)
 	policy.Listeners = publicListeners(p)
+	rules := rulesNaming(p)
 	for _, u := range p.Users {
-		user := User{Name: u.Name, Admin: u.Admin, Vouches: p.MayVouch(u.ID)}
+		user := User{Name: u.Name, Admin: u.Admin, Vouches: p.MayVouch(u.ID), Rules: rules[u.ID]}
 		for _, g := range u.Groups {
 			if int(g) < len(p.Groups) {
 				user.Groups = append(user.Groups, p.Groups[g].Name)
@@ -162,16 +166,19 @@ func (d *draft) addGroup(name string) format.GroupID {
 // clearRules has remove edit the writers and the readers of every rule that is in force.
 func (d *draft) clearRules(remove func(*format.UserSet)) {
 	for i := range d.Rules {
-		r := &d.Rules[i]
-		if r.Removed {
-			continue
+		if r := &d.Rules[i]; !r.Removed {
+			editSets(r, remove)
 		}
-		remove(&r.Writers)
-		if r.Readers != nil {
-			readers := *r.Readers
-			remove(&readers)
-			r.Readers = &readers
-		}
+	}
+}
+
+// editSets has edit change the writers and the readers of a draft's rule.
+func editSets(r *format.Rule, edit func(*format.UserSet)) {
+	edit(&r.Writers)
+	if r.Readers != nil {
+		readers := *r.Readers
+		edit(&readers)
+		r.Readers = &readers
 	}
 }
 
@@ -183,8 +190,9 @@ func without[T comparable](list []T, unwanted T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(e T) bool { return e == unwanted })
 }
 
-// Revoke shuts out devices of a user for good, or all of them if none is named.
-// Every zone that they could read gets a new key for what is written from now
+// Revoke shuts out devices of a user for good. If none is named it shuts out all, and the user loses his groups,
+// his place in rules, his office and his quota, so that whoever is next enrolled under the name starts with none.
+// Every zone that the devices could read gets a new key for what is written from now
 // on. Every zone does if one of them has ever amended the policy, or if all were
 // revoked already. It can fail with [ErrAppointees]. For administrators.
 func (c *Client) Revoke(ctx context.Context, user string, devices ...string) error {
@@ -195,7 +203,8 @@ func (c *Client) Revoke(ctx context.Context, user string, devices ...string) err
 // as [ErrAppointees] and [Policy] count them. Whom they enrolled or appointed before that is not doubted.
 // Only a person can know that number, since a signature does not show who held the key.
 func (c *Client) RevokeStolen(ctx context.Context, since uint64, user string, devices ...string) error {
-	return c.dismiss(ctx, "revoke", dismissal{user, devices, since}, func(d *draft) error {
+	isLeaver := len(devices) == 0
+	err := c.dismiss(ctx, "revoke", dismissal{user, devices, since}, func(d *draft) error {
 		u, err := d.user(user)
 		if err != nil {
 			return err
@@ -215,8 +224,18 @@ func (c *Client) RevokeStolen(ctx context.Context, since uint64, user string, de
 		isAdmitted := func(id format.DeviceID) bool { return d.before.Device(id) != nil }
 		d.rotate = !slices.ContainsFunc(named, isAdmitted) || c.mayHaveAmended(d.before, named)
 		d.repeatable = true
+		switch {
+		case isLeaver && d.isPart: // a thief could make the rules too large for any part
+			d.endRights(u, 0)
+		case isLeaver:
+			d.endRights(u, len(d.Rules))
+		}
 		return nil
 	})
+	if isRevoked := err == nil || errors.Is(err, ErrAppointees); isRevoked && isLeaver {
+		return cmp.Or(c.endRightsInParts(ctx, user), err)
+	}
+	return err
 }
 
 // mayHaveAmended reports whether any of some devices signed an amendment that led to

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,8 @@ import (
 
 // An approval is the requests that one command enrols, and what its flags say.
 type approval struct {
-	requests []client.Request
+	requests  []client.Request
+	returning []client.User // as they were, with no device left
 
 	addDevice        bool
 	groups           []string
@@ -43,7 +45,8 @@ fingerprint. Get that from the sender by another way than the request came, such
 as by phone. At a terminal you are asked; a script gives --fingerprint.
 
 A request in the name of an existing user needs --add-device. If that user is an
-administrator, it needs the root key too.`,
+administrator, it needs the root key too. The name of a user who was revoked as a
+whole needs neither, and starts with no rights.`,
 		Example: `  forkguard approve forkguard-request-1:...
   forkguard approve --fingerprint 3f1c-... --group release request.txt
   forkguard approve --fingerprints expected.txt --group builders machines.txt`,
@@ -200,33 +203,64 @@ func (b *approval) ask(in io.Reader, out io.Writer) {
 	}
 }
 
-// refuseImpostors stops a stranger from becoming alice by asking in her name.
+// refuseImpostors stops a stranger from becoming alice by asking in her name, and a newcomer
+// from getting what a leaver had. It notes the users who return after all their devices were revoked.
 func (b *approval) refuseImpostors(policy *client.Policy) error {
-	if b.addDevice {
-		return nil
-	}
-	users := map[string]bool{}
+	users := map[string]client.User{}
 	enrolled := map[string]bool{}
 	for _, u := range policy.Users {
-		users[u.Name] = true
+		users[u.Name] = u
 		for _, d := range u.Devices {
 			enrolled[d.Fingerprint] = true
 		}
 	}
+	b.returning = nil
 	for _, r := range b.requests {
-		if users[r.User] && !enrolled[r.Fingerprint()] {
+		u, exists := users[r.User]
+		switch {
+		case !exists, enrolled[r.Fingerprint()]:
+		case hasDevice(u) && !b.addDevice:
 			return fmt.Errorf("there is a user %q already; if the device %q with fingerprint %s is really theirs, give --add-device",
 				r.User, r.Device, r.Fingerprint())
+		case hasDevice(u):
+		case rightsOf(u) != "" && !b.addDevice:
+			return fmt.Errorf("every device of the user %q is revoked, but the name still has rights: %s. If this is another person, first end those with "+
+				"'forkguard revoke %s'. Only if it is the same person with a new device, give --add-device", r.User, rightsOf(u), r.User)
+		default:
+			b.returning = append(b.returning, u)
 		}
-		users[r.User] = true
+		u.Devices = append(slices.Clip(u.Devices), client.Device{Name: r.Device})
+		users[r.User] = u
 		enrolled[r.Fingerprint()] = true
 	}
 	return nil
 }
 
+func hasDevice(u client.User) bool {
+	return slices.ContainsFunc(u.Devices, func(d client.Device) bool { return !d.Revoked })
+}
+
+// rightsOf says what a user may do that a new one may not, or returns "".
+func rightsOf(u client.User) string {
+	var rights []string
+	if u.Admin {
+		rights = append(rights, "administrator")
+	}
+	for _, group := range u.Groups {
+		rights = append(rights, "group "+printable(group))
+	}
+	if u.Rules > 0 {
+		rights = append(rights, fmt.Sprintf("named in %d of the rules", u.Rules))
+	}
+	return strings.Join(rights, ", ")
+}
+
 func (a *app) approve(ctx context.Context, c *client.Client, root *client.Root, b *approval) error {
 	if err := root.EnrolIf(ctx, b.refuseImpostors, b.requests...); err != nil {
 		return err
+	}
+	for _, u := range b.returning {
+		a.say("Every earlier device of %s was revoked. Rights that the name brings: %s.", printable(u.Name), cmp.Or(rightsOf(u), "none"))
 	}
 	var users []string
 	for _, r := range b.requests {

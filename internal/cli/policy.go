@@ -145,7 +145,7 @@ func (f *appointeesFlag) run(ctx context.Context, dismiss func(context.Context) 
 func newRevoke(a *app) *cobra.Command {
 	var appointees appointeesFlag
 	var since uint64
-	cmd := a.policyCommand("revoke USER[/DEVICE]", "Shut out a device, or all of a user's, and change the keys",
+	cmd := a.policyCommand("revoke USER[/DEVICE]", "Shut out a device, or a user with all rights, and change the keys",
 		"revoke bob/laptop", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
 			names := strings.SplitN(args[0], "/", 2)
@@ -154,12 +154,18 @@ func newRevoke(a *app) *cobra.Command {
 				return err
 			}
 			a.sayAppointees(c.Appointees(ctx, names[0], names[1:]...))
+			if len(names) > 1 {
+				a.sayKeptRights(ctx, c, names[0])
+			}
 			return nil
 		})
 	cmd.Long = `Shut out a device for good, or all the devices of a user. Others write under new
 keys once they have heard, which any fresh read brings about. The device can still decrypt
 what was written before, if it gets hold of it: change any secrets that it could read,
 here or on a device that has made such a read since.
+
+A user who is named without a device also loses all groups, places in rules, the office
+of administrator and any quota. Whoever gets the name next starts with none of them.
 
 If it has enrolled devices or appointed administrators, they may be a thief's. It is
 then revoked all the same, but the command fails and names them, each with the number of
@@ -170,6 +176,19 @@ changes, give its number to --stolen-since.`
 	cmd.Flags().Uint64Var(&since, "stolen-since", 0, "doubt only whom it enrolled or appointed in the change of this `number`, or later")
 	appointees.addTo(cmd)
 	return cmd
+}
+
+// sayKeptRights tells an administrator who has revoked a user's last device that the user is still there.
+func (a *app) sayKeptRights(ctx context.Context, c *client.Client, name string) {
+	policy, err := c.Policy(ctx)
+	if err != nil { // the revocation has been made, and "approve" checks this too
+		return
+	}
+	for _, u := range policy.Users {
+		if u.Name == name && !hasDevice(u) && rightsOf(u) != "" {
+			a.say("%s has no device left, and keeps these rights for the next: %s. To end them, run 'forkguard revoke %s'.", printable(name), rightsOf(u), printable(name))
+		}
+	}
 }
 
 // sayAppointees does not fail, since the revocation has been made.
