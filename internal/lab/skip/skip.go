@@ -31,3 +31,12 @@ func Loudly(t testing.TB, part string, why any) {
 	Say(t, part, why)
 	t.SkipNow()
 }
+
+// Slow puts a test in the slow tier, which only go test -tags slow runs. It is for real mounts,
+// campaigns, searches and tests of size. A whole file of such tests can take the build tag instead.
+func Slow(t testing.TB) {
+	t.Helper()
+	if !SlowTier {
+		t.Skip("this test is in the slow tier; run it with -tags slow")
+	}
+}

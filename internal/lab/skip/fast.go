@@ -1,0 +1,6 @@
+//go:build !slow
+
+package skip
+
+// SlowTier is whether the tests were built with -tags slow.
+const SlowTier = false
