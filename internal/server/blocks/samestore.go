@@ -139,8 +139,11 @@ func (s *Store) compareStores() {
 			case name == format.Hash{}:
 				none.Add(1)
 			case name == own:
+				if s.pool.Call(ctx, &n, blockrpc.KindEndpoint, 0, nil, &name) != nil {
+					return // it has fallen silent, and would count against this node until it returns
+				}
 				sameName <- n
-				if s.pool.Call(ctx, &n, blockrpc.KindEndpoint, 0, nil, &name) == nil && name == s.endpointName() {
+				if name == s.endpointName() {
 					sameEndpoint.Store(n.ID, true)
 				}
 			default:
