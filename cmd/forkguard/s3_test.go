@@ -51,6 +51,9 @@ func (c *s3Cluster) useNewBucket() {
 	if err := c.store.MakeBucket(c.Context(), c.bucket, minio.MakeBucketOptions{}); err != nil {
 		c.Fatal(err)
 	}
+	if err := c.store.EnableVersioning(c.Context(), c.bucket); err != nil {
+		c.Fatal(err)
+	}
 	c.ok(fmt.Sprintf(`for n in n?; do
 		printf 'listen = "%%s"\n[s3]\nendpoint = "http://%s"\nbucket = "%s"\nprefix = "fs"\n' $(cut -d@ -f2 $n/name) >$n/node.toml
 	done`, c.url.Host, c.bucket))
@@ -73,12 +76,12 @@ func (c *s3Cluster) stop(signal syscall.Signal) {
 	c.nodes = nil
 }
 
-// until repeats a script until the bucket holds from least to most bytes.
+// until repeats a script until the bucket holds from least to most bytes, in all its versions.
 func (c *s3Cluster) until(least, most int64, script string) {
 	c.Helper()
 	for end := time.Now().Add(90 * time.Second); ; c.ok(script) {
 		var size int64
-		for o := range c.store.ListObjects(c.Context(), c.bucket, minio.ListObjectsOptions{Recursive: true}) {
+		for o := range c.store.ListObjects(c.Context(), c.bucket, minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
 			if size += o.Size; o.Err != nil {
 				c.Fatal(o.Err)
 			}
@@ -87,7 +90,7 @@ func (c *s3Cluster) until(least, most int64, script string) {
 			return
 		}
 		if time.Now().After(end) {
-			c.Fatalf("the bucket holds %d bytes:\n%s", size, c.ok("tail -5 n?/log"))
+			c.Fatalf("the bucket holds %d bytes:\n%s", size, c.ok("tail -n 5 n?/log"))
 		}
 	}
 }

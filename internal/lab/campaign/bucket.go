@@ -25,5 +25,8 @@ func newBucket(ctx context.Context, store string) (*blocks.S3Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &blocks.S3Config{Config: c, CacheBytes: 1 << 20}, client.MakeBucket(ctx, c.Bucket, minio.MakeBucketOptions{})
+	if err := client.MakeBucket(ctx, c.Bucket, minio.MakeBucketOptions{}); err != nil {
+		return nil, err
+	}
+	return &blocks.S3Config{Config: c, CacheBytes: 1 << 20}, client.EnableVersioning(ctx, c.Bucket)
 }

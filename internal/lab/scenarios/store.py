@@ -1,7 +1,23 @@
-"""store.py PORT [ADDRESS]: a correct object store in memory, with as much of S3 as nodes use. It checks no keys."""
-import email.utils, http.server, sys, threading, time, urllib.parse
+"""store.py PORT [ADDRESS]: a correct object store in memory, with versioning and as much of S3 as nodes use. It checks no keys."""
+import email.utils, http.server, sys, threading, time, urllib.parse, uuid
 
+# Each key's versions, newest first, as (id, data, entry, time). A delete marker's data is None.
 objects, lock = {}, threading.Lock()
+
+
+def add(key, data, entry):
+    objects.setdefault(key, []).insert(0, (uuid.uuid4().hex, data, entry, time.time()))
+
+
+def is_there(key):
+    return bool(objects.get(key)) and objects[key][0][1] is not None
+
+
+def row(kind, key, version):
+    id, data, _, made = version
+    date = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(made))
+    kind = "DeleteMarker" if data is None else kind
+    return f"<{kind}><Key>{key}</Key><VersionId>{id}</VersionId><LastModified>{date}</LastModified><Size>{len(data or b'')}</Size></{kind}>"
 
 
 class Store(http.server.BaseHTTPRequestHandler):
@@ -25,25 +41,31 @@ class Store(http.server.BaseHTTPRequestHandler):
         key = url.path.removeprefix("/bucket").lstrip("/")
         source = urllib.parse.unquote(self.headers.get("X-Amz-Copy-Source", "")).partition("bucket/")[2]
         if "versioning" in query:
-            return 200, b"<VersioningConfiguration/>", {}
+            return 200, b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>", {}
         if not key:
-            keys = sorted(k for k in objects if k.startswith(query.get("prefix", "")) and k > query.get("start-after", ""))
-            date = lambda k: time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(objects[k][2]))
-            rows = "".join(f"<Contents><Key>{k}</Key><LastModified>{date(k)}</LastModified><Size>{len(objects[k][0])}</Size></Contents>" for k in keys)
+            after = query.get("start-after", query.get("key-marker", ""))
+            keys = sorted(k for k in objects if k.startswith(query.get("prefix", "")) and k > after)
+            if "versions" in query:
+                rows = "".join(row("Version", k, v) for k in keys for v in objects[k])
+                return 200, f"<ListVersionsResult>{rows}</ListVersionsResult>".encode(), {}
+            rows = "".join(row("Contents", k, objects[k][0]) for k in keys if is_there(k))
             return 200, f"<ListBucketResult>{rows}</ListBucketResult>".encode(), {}
         if self.command == "DELETE":
-            objects.pop(key, None)
+            if "versionId" in query:
+                objects[key] = [v for v in objects.get(key, []) if v[0] != query["versionId"]]
+            else:
+                add(key, None, "")
             return 204, b"", {}
         if self.command == "PUT" and not source:
-            objects[key] = body, self.headers.get("X-Amz-Meta-Entry", ""), time.time()
+            add(key, body, self.headers.get("X-Amz-Meta-Entry", ""))
             return 200, b"", {}
-        if (source or key) not in objects:
+        if not is_there(source or key):
             return 404, b"<Error><Code>NoSuchKey</Code></Error>", {}
-        data, entry, made = objects[source or key]
+        id, data, entry, made = objects[source or key][0]
         if source:
-            objects[key] = data, entry, time.time()
+            add(key, data, entry)
             return 200, b'<CopyObjectResult><ETag>"0"</ETag></CopyObjectResult>', {}
-        return 200, data, {"Last-Modified": email.utils.formatdate(made, usegmt=True), "X-Amz-Meta-Entry": entry}
+        return 200, data, {"Last-Modified": email.utils.formatdate(made, usegmt=True), "X-Amz-Meta-Entry": entry, "X-Amz-Version-Id": id}
 
     do_GET = do_HEAD = do_PUT = do_DELETE = serve
 

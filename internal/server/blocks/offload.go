@@ -230,6 +230,9 @@ func (s *Store) send(ctx context.Context, b *outgoing) error {
 	if err := s.putObject(ctx, b.Hash, block, b.kept); err != nil {
 		return err
 	}
+	if b.kept == 0 { // each owner uploads such a block, so a restore would triple the bucket until the next sweep
+		s.remote.RemoveDuplicates(ctx, b.Hash)
+	}
 	b.gone = s.release(b.Info, latest)
 	return nil
 }

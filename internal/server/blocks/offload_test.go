@@ -75,8 +75,8 @@ func TestOneOwnerUploadsEachSmallBlock(t *testing.T) {
 	if t.Logf("%.2f requests for each block", each); each > 2.5 {
 		t.Error("that should be a mark and the block")
 	}
-	if each := float64(checks.Load()) / float64(len(blocks)); each > 3.5 {
-		t.Errorf("%.2f checks for each block, which should be one for a tombstone and two of the receipt", each)
+	if each := float64(checks.Load()) / float64(len(blocks)); each > 2.5 {
+		t.Errorf("%.2f checks for each block, which should be two of the receipt", each)
 	}
 	c.wantStored(c.nodes[0], blocks)
 }

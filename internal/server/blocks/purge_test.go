@@ -8,11 +8,12 @@ import (
 )
 
 func TestErasingFromS3LeavesNoObjectAndNoCachedCopy(t *testing.T) {
-	c := newCluster(t, 1, onS3(t))
+	var g gate
+	c := newCluster(t, 1, onS3(t), through(&g))
 	n := c.nodes[0]
 	blocks, names := someBlocks(2, 1000)
 	c.must(n.Put(c.ctx, blocks))
-	c.must(n.remote.PutBack(c.ctx, names[0], blocks[0], n.ID)) // which leaves a copy in the trash
+	c.strandInBucketsTrash(&g, n, names[0])
 	n.SetPurged(func(h format.Hash) bool { return h == names[0] })
 	c.must(n.Erase(c.ctx, names[:1]))
 	c.must(n.Put(c.ctx, blocks))

@@ -35,6 +35,8 @@ type remote struct {
 	putTime  atomic.Int64                  // what the upload of a small block has lately taken
 	recorded atomic.Pointer[bucket.Record] // the last that this node wrote
 
+	unversioned atomic.Bool // when the bucket was last examined
+
 	hasServed  atomic.Bool // see clusterToRecord
 	comparison storeComparison
 	lookFailed atomic.Pointer[time.Time] // see isMissingThere
@@ -188,10 +190,10 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	if err := s.checkOwner(ctx); err != nil {
 		return err
 	}
-	if s.remote.KeepsDeleted(ctx) {
-		s.Logger.Warn("the bucket has versioning and no rule that expires old versions, so it will only grow; see docs/storage.md")
+	skew, err := s.examineBucket(ctx)
+	if errors.Is(err, bucket.ErrUnversioned) {
+		return errors.Join(err, s.remote.RestoreTrash(ctx))
 	}
-	skew, err := s.remote.Skew(ctx, s.Self)
 	if err != nil {
 		return err
 	}
@@ -199,8 +201,8 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	now := time.Now()
 	jump := now.Round(0).Sub(unusedSince.Round(0)) - now.Sub(unusedSince)
 	unusedSince = unusedSince.Add(jump.Truncate(time.Second) - s.timing.markError)
-	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince, Skew: skew}
-	sweep.DeleteLife = s.timing.deleteLife
+	sweep := bucket.Sweep{Bucket: s.remote.Bucket, UnusedSince: unusedSince, Skew: skew}
+	sweep.Live = func(h format.Hash) bool { return !s.IsPurged(h) && live(h) }
 	sweep.LocalTrash = &s.remote.trash
 	s.remote.trash.sweeping.Lock()
 	defer s.remote.trash.sweeping.Unlock()
@@ -209,12 +211,39 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 		s.remote.cache.Drop(h, time.Now())
 		s.counts.swept.Add(1)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, parts := errgroup.WithContext(ctx)
 	group.SetLimit(4)
 	for part := range 256 {
-		if homes := s.members.Load().ranked(format.Hash{byte(part)}); len(homes) > 0 && s.isSelf(homes[0]) {
-			group.Go(func() error { return sweep.Run(ctx, byte(part)) })
+		if s.sweepsPart(byte(part)) {
+			group.Go(func() error { return sweep.Run(parts, byte(part)) })
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || !s.sweepsPart(0) {
+		return err
+	}
+	return s.remote.Tidy(ctx)
+}
+
+func (s *Store) sweepsPart(part byte) bool {
+	homes := s.members.Load().ranked(format.Hash{part})
+	return len(homes) > 0 && s.isSelf(homes[0])
+}
+
+// examineBucket also notes whether the bucket has versioning.
+func (s *Store) examineBucket(ctx context.Context) (skew time.Duration, err error) {
+	skew, err = s.remote.Examine(ctx, s.Self)
+	if err == nil || errors.Is(err, bucket.ErrUnversioned) {
+		s.remote.unversioned.Store(err != nil)
+	}
+	return skew, err
+}
+
+// LacksVersioning asks the bucket, if there is one, whether Sweep would fail with bucket.ErrUnversioned.
+// If it gives no answer, the last one stands.
+func (s *Store) LacksVersioning(ctx context.Context) bool {
+	if s.remote == nil {
+		return false
+	}
+	s.examineBucket(ctx)
+	return s.remote.unversioned.Load()
 }

@@ -35,7 +35,10 @@ var testBucket = sync.OnceValues(func() (bucket.Config, error) {
 	if err != nil {
 		return c, err
 	}
-	return c, client.MakeBucket(context.Background(), c.Bucket, minio.MakeBucketOptions{})
+	if err := client.MakeBucket(context.Background(), c.Bucket, minio.MakeBucketOptions{}); err != nil {
+		return c, err
+	}
+	return c, client.EnableVersioning(context.Background(), c.Bucket)
 })
 
 // onS3 needs FORKGUARD_TEST_S3, which runs the tests against a real store; no gain was measured. It is off because

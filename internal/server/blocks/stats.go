@@ -16,6 +16,7 @@ type Stats struct {
 	Refilling     bool  // other nodes may hold blocks that this one owns and lacks
 	OtherStore    bool  // its bucket or prefix is not that of most nodes, so it uploads nothing
 	LastWithS3    bool  // it is leaving, and cannot be drained until an active node has S3
+	Unversioned   bool  // its bucket has no versioning, so nothing is freed there
 	NodesDown     int
 
 	RepairRounds int64
@@ -42,6 +43,7 @@ func (s *Store) Stats() Stats {
 		IndexFull:    s.indexFull(),
 		OtherStore:   s.remote != nil && s.remote.comparison.outvoted.Load(),
 		LastWithS3:   s.lastWithS3(),
+		Unversioned:  s.remote != nil && s.remote.unversioned.Load(),
 		Refilling:    s.isRefilling(),
 		RepairRounds: c.rounds.Load(), Unsettled: c.unsettled.Load(), Copied: c.copied.Load(),
 		HandedOff: c.handedOff.Load(), Scrubbed: c.scrubbed.Load(), Damaged: s.disk.Damaged() + c.damagedObjects.Load(), Swept: c.swept.Load(),

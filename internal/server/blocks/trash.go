@@ -67,7 +67,7 @@ func (s *Store) restoreTrash() {
 func (s *Store) putBack(b pack.Block) error {
 	err := s.recordFirst(s.ctx)
 	if err == nil {
-		err = s.remote.PutBack(s.ctx, b.Hash, b.Data, s.Self)
+		err = s.remote.Put(s.ctx, b.Hash, b.Data, 0)
 	}
 	if err == nil || s.ctx.Err() != nil {
 		return err

@@ -2,12 +2,14 @@ package blocks
 
 import (
 	"errors"
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
@@ -119,23 +121,33 @@ func TestABlockInATrashOutlivesItsNode(t *testing.T) {
 	c.eventually("the bucket has the block", func() bool { return len(store.Keys("blocks/")) == 1 })
 }
 
-// See journal/bugs/a-former-sweepers-trash-is-never-emptied.md.
+// strandInBucketsTrash has a node's sweep die as it is about to delete a block.
+func (c *cluster) strandInBucketsTrash(g *gate, n *testNode, h format.Hash) {
+	g.Store(new(func(r *http.Request) bool {
+		return r.Method != http.MethodDelete || !strings.Contains(r.URL.Path, "/blocks/")
+	}))
+	defer g.Store(nil)
+	if err := n.Sweep(c.ctx, func(other format.Hash) bool { return other != h }, age()); !errors.Is(err, blockrpc.ErrBackend) {
+		c.Fatalf("a sweep that could not delete: got %v", err)
+	}
+}
+
 func TestTheTrashOfANodeThatHasLeftIsEmptied(t *testing.T) {
-	openbug.Expect(t)
-	for _, owner := range []format.NodeID{0, 7} { // the first is the control
-		store, config := memorys3.Start(t)
-		c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
-		blocks, names := someBlocks(1, 1000)
-		c.must(c.nodes[0].remote.PutBack(c.ctx, names[0], blocks[0], owner))
-		for range 3 {
-			c.sweep(nothingLives, age())
-		}
-		switch left := store.Keys("trash/"); {
-		case len(left) == 0:
-		case owner == c.nodes[0].ID:
-			t.Fatalf("the node's own trash still has %v", left)
-		default:
-			openbug.Shown(t, "three sweeps have left %v", left)
-		}
+	t.Parallel()
+	var g gate
+	store, config := memorys3.Start(t)
+	c := newCluster(t, 2, func(c *cluster) { c.s3 = &S3Config{Config: config} }, through(&g))
+	blocks, names := someBlocks(1, 1000)
+	leaver := c.sweeperOf(names[0])
+	c.must(leaver.Put(c.ctx, blocks))
+	c.strandInBucketsTrash(&g, leaver, names[0])
+	if len(store.Keys("trash/")) != 1 {
+		t.Fatalf("the bucket has %q", store.Keys(""))
+	}
+	leaver.State = format.NodeDraining
+	c.announce()
+	c.must(c.nodes[1-leaver.ID].Sweep(c.ctx, nothingLives, age()))
+	if left := slices.Concat(store.Versions("trash/"), store.Versions("blocks/")); len(left) > 0 {
+		t.Errorf("the other node's sweep has left %q", left)
 	}
 }

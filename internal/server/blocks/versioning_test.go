@@ -1,46 +1,38 @@
 package blocks
 
 import (
-	"crypto/rand"
-	"net/url"
-	"strings"
+	"errors"
 	"testing"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-	"github.com/minio/minio-go/v7/pkg/lifecycle"
-
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/memorys3"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
 
-func TestAnS3BucketThatWouldOnlyGrowIsNoticed(t *testing.T) {
+func TestABucketWithNoVersioningServesAndFreesNothingUntilItHasSome(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 0, onS3(t))
-	config := c.s3.Config
-	config.Bucket = strings.ToLower(rand.Text())
-	u, err := url.Parse(config.Endpoint)
-	c.must(err)
-	owner, err := minio.New(u.Host, &minio.Options{Creds: credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""), Secure: u.Scheme == "https"})
-	c.must(err)
-	c.must(owner.MakeBucket(c.ctx, config.Bucket, minio.MakeBucketOptions{}))
-	b, err := bucket.New(config)
-	c.must(err)
-	want := func(grows bool, when string) {
-		if b.KeepsDeleted(c.ctx) != grows {
-			t.Errorf("%s, it is not %v that the bucket only grows", when, grows)
+	for _, setting := range []memorys3.Versioning{memorys3.Never, memorys3.Suspended} {
+		store, config := memorys3.Start(t)
+		store.SetVersioning(setting)
+		c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+		n := c.nodes[0]
+		blocks, names := someBlocks(3, 1000)
+		c.must(n.Put(c.ctx, blocks[:2]))
+		store.Write("trash/"+names[2].String()+"/0-A", blocks[2], 0) // an earlier release's sweep died here
+		if err := n.Sweep(c.ctx, nothingLives, age()); !errors.Is(err, bucket.ErrUnversioned) || !n.Stats().Unversioned {
+			t.Errorf("the sweep gives %v", err)
+		}
+		c.wantMissing(n, names, nil)
+		c.wantStored(n, blocks)
+
+		store.SetVersioning(memorys3.Enabled)
+		if n.LacksVersioning(c.ctx) || n.Stats().Unversioned {
+			t.Error("the node does not notice the change")
+		}
+		c.sweep(func(h format.Hash) bool { return h == names[2] }, age())
+		c.wantStored(n, blocks[2:])
+		if left := store.Versions("blocks/"); len(left) != 1 {
+			t.Errorf("the bucket has %q", left)
 		}
 	}
-	expireUnder := func(prefix string) {
-		c.must(owner.SetBucketLifecycle(c.ctx, config.Bucket, &lifecycle.Configuration{Rules: []lifecycle.Rule{{
-			ID: "old", Status: "Enabled", RuleFilter: lifecycle.Filter{Prefix: prefix},
-			NoncurrentVersionExpiration: lifecycle.NoncurrentVersionExpiration{NoncurrentDays: 1},
-		}}}))
-	}
-	want(false, "without versioning")
-	c.must(owner.EnableVersioning(c.ctx, config.Bucket))
-	want(true, "with versioning")
-	expireUnder("other/")
-	want(true, "with a rule for another prefix")
-	expireUnder(config.Prefix)
-	want(false, "with a rule")
 }

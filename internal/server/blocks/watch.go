@@ -15,19 +15,18 @@ import (
 
 // timing paces the work in the background.
 type timing struct {
-	ping       time.Duration // between pings; a node has four times as long to answer
-	dead       time.Duration // of silence, before a node's blocks are copied elsewhere
-	repairGap  time.Duration // at least, between rounds of repair
-	scrub      time.Duration // between readings of the whole disk
-	review     time.Duration // between rounds of repair that nothing called for
-	behind     time.Duration // of waiting for the object store, before saves go there directly
-	deleteLife time.Duration // see bucket.Sweep
-	markError  time.Duration // see bucket.MarkError
+	ping      time.Duration // between pings; a node has four times as long to answer
+	dead      time.Duration // of silence, before a node's blocks are copied elsewhere
+	repairGap time.Duration // at least, between rounds of repair
+	scrub     time.Duration // between readings of the whole disk
+	review    time.Duration // between rounds of repair that nothing called for
+	behind    time.Duration // of waiting for the object store, before saves go there directly
+	markError time.Duration // see bucket.MarkError
 }
 
 var usualTiming = timing{
 	ping: 500 * time.Millisecond, dead: time.Minute, repairGap: time.Second, scrub: 24 * time.Hour, review: time.Hour,
-	behind: 8 * time.Second, deleteLife: 24 * time.Hour, markError: bucket.MarkError,
+	behind: 8 * time.Second, markError: bucket.MarkError,
 }
 
 // A watcher pings the other nodes, and calls for repair when one of them falls silent, dies,

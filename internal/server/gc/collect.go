@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/reach"
@@ -26,6 +27,8 @@ import (
 type Blocks interface {
 	Get(ctx context.Context, h format.Hash) ([]byte, error)
 	Sweep(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error
+	// LacksVersioning reports whether Sweep would fail with bucket.ErrUnversioned.
+	LacksVersioning(ctx context.Context) bool
 }
 
 // A Collector works on one ledger.
@@ -102,6 +105,8 @@ func (c *Collector) Run(ctx context.Context) {
 	for !c.Ready() && ctx.Err() == nil {
 		sleep(ctx, awaitEvery)
 	}
+	var err error       // of the last round
+	var tried time.Time // when that began
 	for ; ctx.Err() == nil; sleep(ctx, pollEvery) {
 		c.pruneCooled(ctx)
 		policy := c.Ledger.Tip().State.Policy
@@ -118,9 +123,14 @@ func (c *Collector) Run(ctx context.Context) {
 		if !policy.Collects() || time.Since(ended) < wait || !first && !s.latest(now).After(done) {
 			continue
 		}
-		err := c.round(ctx, policy.Retention(), now.Sub(s.latest(now))+s.period)
+		// That can last for months, so the round is not repeated until it can do more, or the next is due.
+		if errors.Is(err, bucket.ErrUnversioned) && !s.latest(now).After(tried) && c.Blocks.LacksVersioning(ctx) {
+			ended = time.Now()
+			continue
+		}
+		err = c.round(ctx, policy.Retention(), now.Sub(s.latest(now))+s.period)
 		c.Failing.Store(err != nil)
-		if ended = time.Now(); err != nil && ctx.Err() == nil {
+		if ended, tried = time.Now(), now; err != nil && ctx.Err() == nil {
 			c.Logger.Warn("cannot collect garbage for now", "error", err)
 		} else if err == nil && !first {
 			done = c.noteDone(now)
@@ -195,7 +205,7 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 		// Counted back from began, in time that a change of the calendar does not move.
 		freed, err = c.sweep(ctx, began.Add(-max(grace, began.Sub(last.time))))
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, bucket.ErrUnversioned) { // history expires all the same
 		return err
 	}
 	c.last = now
@@ -204,7 +214,10 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 		c.Logger.Warn("expired history stays on the disk for now", "error", err)
 	}
 	c.Logger.Info("collected garbage", "horizon", c.Ledger.Horizon(), "records", pruned, "blocks", freed, "took", time.Since(began).Round(time.Millisecond))
-	return nil
+	if last.size == 0 && c.Blocks.LacksVersioning(ctx) { // the operator need not wait for a sweep to hear of it
+		c.Logger.Warn(bucket.ErrUnversioned.Error())
+	}
+	return err
 }
 
 // nextHorizon returns the limits of a later horizon, or zero ones. Its marks are

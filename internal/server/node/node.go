@@ -447,6 +447,9 @@ func (s Stats) Trouble() string {
 	if s.Frontend.TreeNearlyFull {
 		return strings.TrimSuffix("the tree has nearly all the memory that it may have, so new files are rationed; "+s.Log.Trouble, "; ")
 	}
+	if s.Blocks.Unversioned {
+		return cmp.Or(s.Log.Trouble, "it serves, but frees nothing in S3 until you turn the bucket's versioning on")
+	}
 	return s.Log.Trouble
 }
 

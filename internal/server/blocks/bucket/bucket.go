@@ -1,13 +1,13 @@
 // Package bucket keeps blocks in an S3 bucket that all nodes share. It needs
 // only that a finished write or delete is seen by every later read and listing.
+// It frees blocks only if the bucket has versioning.
 //
 //	blocks/NAME      the block
 //	used/NAME/TIME   empty: somebody relied on the block at that time
-//	trash/NAME/NODE-RANDOM  the block, while a delete by that node may be under way
-//	trash/NAME/spare-RANDOM the same, of a block that was used beside its tombstone
-//	deleted/NAME     empty, a tombstone: a delete was confirmed lately, and may yet be repeated
+//	trash/NAME/RANDOM the block, while a sweep is deleting it
 //	cleared/XX/TIME  empty: marks up to that time may be gone, for the names that start with XX
 //	probe/RANDOM     empty, for a moment: a node asks whether the others see it
+//	clock/NODE/RANDOM empty, for a moment: a node reads the store's clock, and sees whether it has versioning
 //	places/HASH      empty: a node has used this store, by certain settings
 //	history/FS/HEAD  empty: that file system keeps blocks here, and had come that far
 package bucket
@@ -30,7 +30,6 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
@@ -141,9 +140,10 @@ func (b *Bucket) statBlock(ctx context.Context, key string) (minio.ObjectInfo, e
 	return info, err
 }
 
+const pageSize = 1000
+
 // list visits the keys that start with prefix, in order.
 func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.ObjectInfo) error) error {
-	const pageSize = 1000
 	unlisted, err := b.unlisted(ctx)
 	if err != nil {
 		return err
@@ -185,14 +185,7 @@ func (b *Bucket) Put(ctx context.Context, h format.Hash, block []byte, entry uin
 	if err := b.mark(ctx, h); err != nil {
 		return err
 	}
-	var both errgroup.Group
-	both.Go(func() error {
-		return b.addSpare(ctx, h, func(spare string) error { return b.write(ctx, spare, block, nil) })
-	})
-	both.Go(func() error {
-		return b.write(ctx, b.key("blocks", h.String()), block, map[string]string{entryField: fmt.Sprint(entry)})
-	})
-	return both.Wait()
+	return b.write(ctx, b.key("blocks", h.String()), block, map[string]string{entryField: fmt.Sprint(entry)})
 }
 
 // CameFrom reports whether h is there, and was last put for an entry of the log.
@@ -210,9 +203,6 @@ func (b *Bucket) Claim(ctx context.Context, h format.Hash) (bool, error) {
 	}
 	if err == nil {
 		_, err = b.statBlock(ctx, key)
-	}
-	if err == nil {
-		err = b.addSpare(ctx, h, func(spare string) error { return b.copy(ctx, key, spare) })
 	}
 	if errors.Is(err, blockrpc.ErrMissing) {
 		return false, nil
@@ -293,14 +283,4 @@ func blockOf(o minio.ObjectInfo) (_ format.Hash, isBlock bool) {
 		return format.Hash{}, false
 	}
 	return format.Hash(h), true
-}
-
-// listBlocks visits the blocks whose names start with part.
-func (b *Bucket) listBlocks(ctx context.Context, part string, visit func(format.Hash) error) error {
-	return b.list(ctx, b.key("blocks", part), func(o minio.ObjectInfo) error {
-		if h, isBlock := blockOf(o); isBlock {
-			return visit(h)
-		}
-		return nil
-	})
 }

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/lifecycle"
 )
 
 // The ways in which a configuration is found to be wrong.
@@ -47,28 +45,4 @@ func (b *Bucket) Check(ctx context.Context) error {
 		return fmt.Errorf("%w (%s)", ErrKeys, r.Code)
 	}
 	return fmt.Errorf("%w (%s: %.200q)", ErrRefused, r.Code, r.Message)
-}
-
-// KeepsDeleted reports whether the store says that the bucket has versioning, and no rule that
-// expires the old versions of these keys. A sweep then frees nothing, and adds a copy of the garbage.
-func (b *Bucket) KeepsDeleted(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
-	defer cancel()
-	if versioning, err := b.client.GetBucketVersioning(ctx, b.name); err != nil || !versioning.Enabled() {
-		return false
-	}
-	unlisted, err := b.unlisted(ctx)
-	if err != nil {
-		return true
-	}
-	rules, err := b.client.GetBucketLifecycle(ctx, b.name)
-	return err != nil || !slices.ContainsFunc(rules.Rules, func(r lifecycle.Rule) bool {
-		prefix := unlisted + r.Prefix + r.RuleFilter.Prefix + r.RuleFilter.And.Prefix // a rule has one of them at most
-		coversAll := strings.HasPrefix(b.key("blocks", ""), prefix) && strings.HasPrefix(b.key("trash", ""), prefix)
-		filter, expiry := r.RuleFilter, r.NoncurrentVersionExpiration
-		byTag := !filter.Tag.IsEmpty() || len(filter.And.Tags) > 0
-		bySize := max(filter.ObjectSizeLessThan, filter.ObjectSizeGreaterThan, filter.And.ObjectSizeLessThan, filter.And.ObjectSizeGreaterThan) > 0
-		keepsNone := !expiry.IsDaysNull() && expiry.NewerNoncurrentVersions == 0
-		return r.Status == "Enabled" && coversAll && !byTag && !bySize && keepsNone
-	})
 }

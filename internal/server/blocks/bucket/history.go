@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
 // A Record says whose blocks the bucket holds: those of a file system, as of a
@@ -32,8 +34,11 @@ func (b *Bucket) RecordKey(r Record) string {
 	return key
 }
 
-// AddRecord stores a record beside the others.
+// AddRecord stores a record beside the others. It adds no version to one that is there, as an idle node repeats its record for ever.
 func (b *Bucket) AddRecord(ctx context.Context, r Record) error {
+	if _, err := b.stat(ctx, b.RecordKey(r)); !errors.Is(err, blockrpc.ErrMissing) {
+		return err
+	}
 	return b.write(ctx, b.RecordKey(r), nil, nil)
 }
 

@@ -76,52 +76,7 @@ func (t localTrash) Remove(_ context.Context, h format.Hash) error {
 func sweepAll(b *bucket.Bucket, trash localTrash) bucket.Sweep {
 	return bucket.Sweep{
 		Bucket: b, Live: func(format.Hash) bool { return false }, Freed: func(format.Hash) {},
-		UnusedSince: time.Now(), DeleteLife: time.Hour, LocalTrash: trash,
-	}
-}
-
-// A gateway gives up on a delete, which the store carries out after more sweeps, and after the block has been saved again.
-func TestALateDeleteRemovesNoLiveBlock(t *testing.T) {
-	t.Parallel()
-	for _, isFull := range []bool{false, true} {
-		for _, status := range []int{http.StatusGatewayTimeout, http.StatusServiceUnavailable, 0} {
-			var heldBack atomic.Bool
-			store, b := behind(t, func(w http.ResponseWriter, r *http.Request) bool {
-				if r.Method != http.MethodDelete || !strings.Contains(r.URL.Path, "/blocks/") || heldBack.Swap(true) {
-					return false
-				}
-				if status == 0 {
-					panic(http.ErrAbortHandler)
-				}
-				w.WriteHeader(status)
-				return true
-			})
-			ctx, trash := t.Context(), localTrash{}
-			h, block := someBlock(10)
-			must(t, b.Put(ctx, h, block, 0))
-			if isFull {
-				store.SetQuota(1)
-			}
-			sweepAll(b, trash).Run(ctx, h[0])
-			must(t, sweepAll(b, trash).Run(ctx, h[0]))
-			store.SetQuota(0)
-			if trash.Has(h) {
-				must(t, b.PutBack(ctx, h, block, 0))
-			}
-			must(t, b.Put(ctx, h, block, 0))
-			store.Delete("blocks/" + h.String())
-			if _, err := b.Get(ctx, h); err != nil {
-				t.Fatalf("after status %d, with a bucket that is full (%v): %v", status, isFull, err)
-			}
-
-			dayLater := sweepAll(b, trash)
-			dayLater.Live = func(format.Hash) bool { return true }
-			dayLater.DeleteLife = 0
-			must(t, dayLater.Run(ctx, h[0]))
-			if blocks, left := store.Keys("blocks/"), store.Keys("trash/"); len(blocks) != 1 || len(left) > 0 {
-				t.Errorf("in the end the bucket has %q and %q", blocks, left)
-			}
-		}
+		UnusedSince: time.Now(), LocalTrash: trash,
 	}
 }
 

@@ -18,24 +18,24 @@ func TestAPausedSweepSparesABlockThatWasUsedMeanwhile(t *testing.T) {
 	ctx, block := t.Context(), []byte("garbage, and then saved again")
 	h := format.BlockHash(block)
 	must(t, b.Put(ctx, h, block, 0))
-	sweep := func(id format.NodeID, live func(format.Hash) bool) error {
-		return bucket.Sweep{Bucket: b, Node: id, Live: live, UnusedSince: time.Now(), Freed: func(format.Hash) {}}.Run(ctx, h[0])
+	sweep := func(live func(format.Hash) bool) error {
+		return bucket.Sweep{Bucket: b, Live: live, UnusedSince: time.Now(), Freed: func(format.Hash) {}}.Run(ctx, h[0])
 	}
-	must(t, sweep(0, func(format.Hash) bool { // this is the pause
+	must(t, sweep(func(format.Hash) bool { // this is the pause
 		held, err := b.Claim(ctx, h)
 		must(t, err)
 		if !held {
 			t.Fatal("the block is gone too early")
 		}
-		must(t, sweep(1, func(format.Hash) bool { return true }))
+		must(t, sweep(func(format.Hash) bool { return true }))
 		return false
 	}))
 	if _, err := b.Get(ctx, h); err != nil {
 		t.Fatal("a block that the store had promised to an update:", err)
 	}
 
-	must(t, sweep(0, func(format.Hash) bool { return false }))
-	if left := store.Keys(""); len(left) != 1 {
+	must(t, sweep(func(format.Hash) bool { return false }))
+	if left := store.Versions(""); len(left) != 1 {
 		t.Errorf("a later sweep left %q, where one notice of cleared marks would do", left)
 	}
 }

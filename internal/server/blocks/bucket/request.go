@@ -36,9 +36,17 @@ var (
 	}
 )
 
+// ErrDenied means that the keys lack a right, or are not accepted.
+var ErrDenied = errors.New("the store denies the request")
+
 func responseOf(err error) minio.ErrorResponse {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
 	return response
+}
+
+func isAbsent(err error) bool {
+	code := responseOf(err).Code
+	return code == minio.NoSuchKey || code == minio.NoSuchVersion
 }
 
 func isFull(err error) bool {
@@ -56,13 +64,9 @@ func mayBeThrottled(err error) bool {
 	return isThrottled(err) || responseOf(err).StatusCode == http.StatusServiceUnavailable
 }
 
-// do makes a request that does no harm if it is carried out twice, or late. An absent object is blockrpc.ErrMissing.
+// do makes a request that does no harm if it is carried out twice, or late. It backs off and repeats
+// it while the store may be asking for that. An absent object is blockrpc.ErrMissing.
 func (b *Bucket) do(ctx context.Context, request func(context.Context) error) error {
-	return b.repeatWhile(ctx, mayBeThrottled, request)
-}
-
-// repeatWhile makes a request, and backs off and repeats it for as long as it fails in a certain way.
-func (b *Bucket) repeatWhile(ctx context.Context, repeats func(error) bool, request func(context.Context) error) error {
 	limited, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
 	b.cancelIfSilent(limited, cancel, 0)
@@ -76,7 +80,7 @@ func (b *Bucket) repeatWhile(ctx context.Context, repeats func(error) bool, requ
 		if err != nil && limited.Err() != nil && throttled != nil {
 			return fmt.Errorf("%w: its object store asks it to slow down (%v)", blockrpc.ErrBusy, throttled)
 		}
-		if !repeats(err) || limited.Err() != nil {
+		if !mayBeThrottled(err) || limited.Err() != nil {
 			return classify(ctx, err)
 		}
 		select {
@@ -98,7 +102,7 @@ func (b *Bucket) inSlot(ctx context.Context, request func(context.Context) error
 
 // noteAnswer counts the outcomes that only a working store gives.
 func (b *Bucket) noteAnswer(err error) {
-	if err == nil || responseOf(err).Code == minio.NoSuchKey || isThrottled(err) || isFull(err) {
+	if err == nil || isAbsent(err) || isThrottled(err) || isFull(err) {
 		b.answers.Add(1)
 	}
 }
@@ -138,12 +142,14 @@ func classify(ctx context.Context, err error) error {
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case responseOf(err).Code == minio.NoSuchKey:
+	case isAbsent(err):
 		return blockrpc.ErrMissing
 	case responseOf(err).Code == minio.NoSuchBucket:
 		return fmt.Errorf("%w: %w", blockrpc.ErrBackend, ErrNoBucket)
 	case isFull(err):
 		return blockrpc.ErrFull
+	case responseOf(err).StatusCode == http.StatusForbidden:
+		return fmt.Errorf("%w: %w: %v", blockrpc.ErrBackend, ErrDenied, err)
 	}
 	if lookup, ok := errors.AsType[*dial.LookupError](err); ok {
 		err = lookup
