@@ -1,6 +1,6 @@
 # A delete that a gateway repeated removed a live block
 
-Date: 2027-01-09. Status: fixed, but open for a delete that is over a day late, or from a bucket that takes no object at all.
+Date: 2027-01-09. Status: fixed. The fix below is replaced by [deleting by version](../deleting-by-version.md).
 
 **Found by** a review of the limits that the manual states. The sweep deletes a dead block and hears of success. The block is stored again, and a first try of that delete then arrives.
 
@@ -23,4 +23,4 @@ as did a random mix of sweeps, uses and late deletes, on a store in memory, and 
 
 A next attempt should have each put find its own object in a listing, and needs a way for such a cluster to go on saving.
 
-**Tests.** `TestADeleteThatAGatewayRepeatsRemovesNoLiveBlock`, `TestARepeatedDeleteRemovesNoBlockThatWasClaimedDuringTheSweep`. `TestADeleteThatHasNoTombstoneRemovesNoLiveBlock` is expected to fail.
+**Tests.** `TestADeleteThatAGatewayRepeatsRemovesNoLiveBlock`, `TestARepeatedDeleteRemovesNoBlockThatWasClaimedDuringTheSweep`.

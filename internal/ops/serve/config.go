@@ -75,8 +75,8 @@ zone = %q
 # warm_history = "5m"         # how long every node keeps history, before only three do
 # tree_cache_bytes = 0        # memory for the tree, if it is to have less than its part
 
-# To keep blocks in an object store, the same on all nodes. The keys come from
-# AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+# To keep blocks in an object store, the same on all nodes. Turn the bucket's versioning on.
+# The keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 # [s3]
 # endpoint = "https://s3.example.com"
 # region = ""
