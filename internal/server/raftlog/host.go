@@ -68,6 +68,7 @@ type byteStream interface {
 // A writeAheadLog is a *wal.Log.
 type writeAheadLog interface {
 	Append(body []byte, mark uint64, sync bool) error
+	KeepCopy(bool)
 	Dirty() bool
 	EndSegment() error
 	CanDrop(mark uint64) bool

@@ -73,6 +73,8 @@ func foundingVoters(founders []format.Node) (v voterSet) {
 func (v voterSet) has(id format.NodeID) bool { return slices.Contains(v.ids, id) }
 func (v voterSet) quorum() int               { return len(v.ids)/2 + 1 }
 
+func (v voterSet) isOnly(id format.NodeID) bool { return len(v.ids) == 1 && v.ids[0] == id }
+
 // newer returns w if a later entry made it, and otherwise v.
 func newer(v, w voterSet) voterSet {
 	if w.since > v.since {

@@ -24,11 +24,15 @@ func (n *testNode) spoil(newest bool, change func(data []byte) []byte) {
 		slices.Reverse(paths)
 	}
 	data, err := os.ReadFile(paths[0])
-	if err == nil {
-		data = bytes.TrimRight(data, "\x00")
-	}
-	if err == nil && len(data) > 0 {
-		err = os.WriteFile(paths[0], change(data), 0o600)
+	// A sole voter's segment ends with a copy of its last sync. The change is to the records, and leaves that in its place.
+	space, _, hasCopy := bytes.Cut(data, []byte("\xf0\x9dFC"))
+	if records := bytes.TrimRight(space, "\x00"); err == nil && len(records) > 0 {
+		changed := change(records)
+		if hasCopy {
+			clear(space[len(changed):])
+			changed = data
+		}
+		err = os.WriteFile(paths[0], changed, 0o600)
 	}
 	if err != nil {
 		n.c.t.Fatal(err)

@@ -24,8 +24,9 @@ type simDisk struct {
 }
 
 type simRecord struct {
-	body []byte
-	mark uint64
+	body   []byte
+	mark   uint64
+	copied bool // see wal.Log.KeepCopy
 }
 
 // copy returns the disk as a loss of power could leave it.
@@ -38,7 +39,8 @@ func (d simDisk) copy(s *simulation) simDisk {
 // A simWAL keeps the promises of package wal, which has tests of its own.
 type simWAL struct {
 	*process
-	disk *simDisk
+	disk      *simDisk
+	keepsCopy *bool
 }
 
 func (p *process) openWAL(_ string, replay func([]byte) (uint64, error)) (writeAheadLog, error) {
@@ -49,7 +51,7 @@ func (p *process) openWAL(_ string, replay func([]byte) (uint64, error)) (writeA
 			return nil, err
 		}
 	}
-	return simWAL{p, d}, nil
+	return simWAL{p, d, new(bool)}, nil
 }
 
 func (p *process) skipDamage(string, func([][]byte) bool) error { return nil }
@@ -59,7 +61,7 @@ func (w simWAL) Append(body []byte, mark uint64, sync bool) error {
 		return errors.New("no space left")
 	}
 	w.sim.mix(mark, uint64(crc32.ChecksumIEEE(body)))
-	w.disk.records = append(w.disk.records, simRecord{bytes.Clone(body), mark})
+	w.disk.records = append(w.disk.records, simRecord{bytes.Clone(body), mark, sync && *w.keepsCopy})
 	if sync {
 		for w.node.diskHangs && !w.dead {
 			w.delay(100 * time.Millisecond)
@@ -69,6 +71,8 @@ func (w simWAL) Append(body []byte, mark uint64, sync bool) error {
 	}
 	return nil
 }
+
+func (w simWAL) KeepCopy(keep bool) { *w.keepsCopy = keep }
 
 func (w simWAL) Dirty() bool   { return w.disk.synced < len(w.disk.records) }
 func (w simWAL) Damaged() bool { return w.disk.damaged }

@@ -86,7 +86,7 @@ func TestRestartedVotersTakeNoOtherHistoryThatALearnerOffers(t *testing.T) {
 		s.cutPower(voters...)
 		foreign := simState{Index: ahead.index, Chain: 1}
 		log := record{hard: hardState{term: ahead.term, commit: ahead.index}, changes: []logChange{{base: &ahead, reset: true}}}
-		*learner.disk = simDisk{records: []simRecord{{codec.Encode(&log), log.lastIndex()}}, state: foreign}
+		*learner.disk = simDisk{records: []simRecord{{body: codec.Encode(&log), mark: log.lastIndex()}}, state: foreign}
 		s.start(learner)
 		s.sleep(time.Second)
 		s.start(voters...)

@@ -116,7 +116,7 @@ func (s *simulation) rebuild(left ...*simNode) {
 		if n.disk.state == kept {
 			state.Index = SeedIndex
 		}
-		*n.disk = simDisk{records: []simRecord{{codec.Encode(&seed), seed.lastIndex()}}, synced: 1, state: state}
+		*n.disk = simDisk{records: []simRecord{{body: codec.Encode(&seed), mark: seed.lastIndex()}}, synced: 1, state: state}
 		n.lastVoters = seed.changes[0].base.voters.ids
 		n.committedVoters = CommittedVoters{}
 		n.planned = int(kept.Members)

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-	"os"
 
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
-// Edit lets edit change, in place, each whole record of a log that is not open. Damage stays as it is.
+// Edit lets edit change, in place, each whole record of a log that is not open. Damage stays as it is,
+// unless a copy mends it, and copies go.
 func Edit(dir string, edit func(body []byte)) error {
 	l := &Log{dir: dir}
 	segments, err := listSegments(dir)
@@ -20,11 +20,11 @@ func Edit(dir string, edit func(body []byte)) error {
 }
 
 func (l *Log) edit(s segment, edit func(body []byte)) error {
-	old, err := os.ReadFile(l.path(s))
+	old, err := l.read(s)
 	if err != nil {
 		return err
 	}
-	data := bytes.Clone(old)
+	data := bytes.Clone(old.data)
 	for at := 0; at < len(data); {
 		r, ok := parse(data[at:], s.salt)
 		if !ok {
@@ -36,7 +36,8 @@ func (l *Log) edit(s segment, edit func(body []byte)) error {
 		binary.BigEndian.PutUint32(data[at+4:], crc32.Update(s.salt, castagnoli, data[at+8:end]))
 		at = end
 	}
-	if bytes.Equal(data, old) {
+	// What lies behind the records may be left of earlier copies, which no edit reaches.
+	if bytes.Equal(data, old.data) && !old.hasCopy() {
 		return nil
 	}
 	return durable.WriteFile(l.path(s), data)

@@ -30,8 +30,8 @@ func (l *Log) open(replay func([]byte) (uint64, error)) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, s := range segments {
-		if err := l.load(s, replay); err != nil {
+	for i, s := range segments {
+		if err := l.load(s, i == len(segments)-1, replay); err != nil {
 			return nil, fmt.Errorf("%s: %w", l.path(s), err)
 		}
 	}
@@ -54,11 +54,12 @@ func listSegments(dir string) (segments []segment, err error) {
 	return segments, err
 }
 
-func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
-	data, err := os.ReadFile(l.path(s))
+func (l *Log) load(s segment, isLast bool, replay func([]byte) (uint64, error)) error {
+	c, err := l.read(s)
 	if err != nil {
 		return err
 	}
+	data := c.data
 	start := min(s.start, len(data))
 	rest := data[start:]
 	synced := start // all before it is known to have reached the disk
@@ -93,18 +94,23 @@ func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
 		return os.Remove(l.path(s))
 	}
 	l.segments = append(l.segments, s)
-	return l.keep(s, data[:len(data)-len(rest)], synced)
+	end := len(data) - len(rest)
+	needsCopy := isLast && end == c.copiedTo && c.endsWithCopied()
+	return l.keep(s, data[:end], min(synced, c.copiedFrom), !needsCopy)
 }
 
-// keep cuts a segment to its whole records, and puts them on the disk. Those from an offset on may be only
+// keep puts a segment's whole records on the disk, and may cut it there. Those from an offset on may be only
 // in the system's cache, where a failed sync has left them marked as written. So they are written again.
-func (l *Log) keep(s segment, records []byte, from int) error {
+func (l *Log) keep(s segment, records []byte, from int, cut bool) error {
 	f, err := os.OpenFile(l.path(s), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	_, err = l.write(f, records[from:], int64(from))
-	return errors.Join(err, f.Truncate(int64(len(records))), l.sync(f), f.Close())
+	if cut && err == nil {
+		err = f.Truncate(int64(len(records)))
+	}
+	return errors.Join(err, l.sync(f), f.Close())
 }
 
 type record struct {

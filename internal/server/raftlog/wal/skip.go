@@ -49,10 +49,11 @@ func SkipDamage(dir string, suffice func(bodies [][]byte) bool) error {
 
 func (l *Log) lastRun(segments []segment) (last run, err error) {
 	for i, s := range segments {
-		data, err := os.ReadFile(l.path(s))
+		c, err := l.read(s)
 		if err != nil {
 			return last, err
 		}
+		data := c.data
 		for at := s.start; at < len(data); {
 			r, ok := parse(data[at:], s.salt)
 			if !ok {

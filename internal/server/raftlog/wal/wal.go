@@ -53,6 +53,8 @@ type Log struct {
 	dirty  bool
 	buf    []byte
 
+	keepsCopy bool // see copy.go
+
 	// After a failed sync the system may drop what was written, and report success the
 	// next time. So the records since the last sync are kept, to be written again.
 	unsynced   []byte
@@ -78,7 +80,7 @@ func (l *Log) path(s segment) string {
 func (l *Log) Append(body []byte, mark uint64, sync bool) error {
 	// A record whose sync has failed is overwritten in its place, or it would be there twice.
 	spareMade := len(l.spare) > 0 && !l.syncFailed
-	if l.file == nil || l.offset >= segmentSize || spareMade && !l.zeroed {
+	if l.file == nil || l.offset >= segmentSize || l.reachesCopy(len(body)) || spareMade && !l.zeroed {
 		if err := l.nextSegment(); err != nil {
 			return err
 		}
@@ -88,6 +90,11 @@ func (l *Log) Append(body []byte, mark uint64, sync bool) error {
 	record := l.frame(body, current.salt)
 	if _, err := l.write(l.file, record, l.offset); err != nil {
 		return err
+	}
+	if sync && l.keepsCopy {
+		if err := l.writeCopy(record, current.salt); err != nil {
+			return err
+		}
 	}
 	if sync {
 		if err := l.syncFile(); err != nil {
