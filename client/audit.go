@@ -118,7 +118,7 @@ func knowsNode(homeDir string, fs format.Hash, key format.PublicKey, h *format.C
 	if err != nil || p == nil || p.FS != fs {
 		return false
 	}
-	isChartered := h != nil && slices.Contains(h.Nodes, key) && verify.CheckForeignCharter(fs, h, p.Charter, p) == nil
+	isChartered := h != nil && slices.Contains(h.Nodes, key) && verify.CheckForeignCharter(fs, h, p.Charter) == nil
 	return isChartered || slices.ContainsFunc(p.Nodes, func(n format.Node) bool { return n.Key == key }) || slices.Contains(alarm.ForeignNodes(p), key)
 }
 

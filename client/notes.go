@@ -52,6 +52,14 @@ func (c *Client) Compare(ctx context.Context, note string) (Verdict, error) {
 	return c.compared(note, verdict, err)
 }
 
+// CompareTrusted is [Client.Compare] for a note whose author the caller trusts, and that nobody can have altered on its way.
+// It takes the note's root keys on the author's word, for this verdict alone. So it finds a fork whose sides have
+// different root keys, where Compare must refuse the note because anybody could have made it up.
+func (c *Client) CompareTrusted(ctx context.Context, note string) (Verdict, error) {
+	verdict, err := c.device.CompareTrusted(ctx, note)
+	return c.compared(note, verdict, err)
+}
+
 // IsOwnNote reports whether a note is this device's, or that of a copy of its home.
 func (c *Client) IsOwnNote(text string) bool {
 	note, err := device.ParseNote(text)

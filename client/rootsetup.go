@@ -114,6 +114,7 @@ func (r *Root) remember(file string, key format.PrivateKey) error {
 // Init gives a file system from before charters its first root keys, as [RootKeys.First] says. The charter
 // lists the administrators' devices and every node that there has been. Every zone gets a new key. Any
 // administrator can do that once, so do it as soon as the nodes are upgraded. It does nothing if there is a charter.
+// Each other device then gives [Client.CompareTrusted] a note of this one, which shows that it has the same root keys.
 func (r *Root) Init(ctx context.Context) error { return r.firstCharter(ctx, r.client) }
 
 func (r *Root) firstCharter(ctx context.Context, on *Client) error {
@@ -135,7 +136,6 @@ func (r *Root) firstCharter(ctx context.Context, on *Client) error {
 			}
 		}
 		h.Roots = []format.RootSet{made.set}
-		h.Sponsor(d.FS, on.key)
 		return nil
 	})
 }

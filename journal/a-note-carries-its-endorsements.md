@@ -1,6 +1,6 @@
 # A note carries its endorsements
 
-Date: 2027-01-08. Status: current.
+Date: 2027-01-08. Status: replaced by [a step that a person takes](a-person-confirms-the-first-root-keys.md).
 
 **The problem.** On a file system from before root keys, [two forks](forks-between-root-keys.md#what-is-left) ended with an error on both sides, and both worked on.
 The reader could tie the signer of a true head to nothing that it knew.

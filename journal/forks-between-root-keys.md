@@ -1,6 +1,6 @@
 # Forks whose sides have different root keys
 
-Date: 2027-01-08. Status: current. Somebody who had not written [the charter](the-charter.md) tried to break it, as the servers with and without a stolen administrator's key.
+Date: 2027-01-08. Status: current, but sponsors have been [replaced](a-person-confirms-the-first-root-keys.md). Somebody who had not written [the charter](the-charter.md) tried to break it, as the servers with and without a stolen administrator's key.
 
 ## What was found
 

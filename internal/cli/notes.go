@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
@@ -62,7 +63,8 @@ colleague by chat or mail, for 'forkguard compare'. It holds no names or content
 }
 
 func newCompare(a *app) *cobra.Command {
-	return &cobra.Command{
+	var isTrusted bool
+	cmd := &cobra.Command{
 		Use:   "compare FILE|-|HOST:PORT",
 		Short: "Check a colleague's note for a fork",
 		Long: `Check that the servers have shown a colleague the same history as this device.
@@ -74,11 +76,17 @@ listen), which then checks yours too. It needs no server. The verdict is one of:
   unproven     exit 5: one of you has work that the servers have not sealed,
                or the notes are too far apart to tell, and no server answered
 
-Whatever the verdict, the servers must from now on extend both notes.`,
+Whatever the verdict, the servers must from now on extend both notes.
+
+A note under other root keys than this device's is refused, since anybody could make it
+up. If it is from an administrator, and nobody can have altered it, give --trusted.`,
 		Example: "  forkguard compare note-from-alice.txt\n  ssh build7 forkguard note | forkguard compare -",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if a.isAddress(args[0]) {
+				if isTrusted {
+					return usagef("--trusted takes a note, and not an address, where anybody may answer")
+				}
 				return a.compareWith(cmd, args[0])
 			}
 			note, err := a.readInput(cmd.Context(), args[0], format.MaxNote)
@@ -87,7 +95,11 @@ Whatever the verdict, the servers must from now on extend both notes.`,
 			}
 			a.swapsNotes = true
 			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
-				verdict, err := c.Compare(ctx, pasted.Text(note))
+				compare := c.Compare
+				if isTrusted {
+					compare = c.CompareTrusted
+				}
+				verdict, err := compare(ctx, pasted.Text(note))
 				if verdict == client.Consistent && err == nil && c.IsOwnNote(pasted.Text(note)) {
 					a.say("forkguard: warning: that note has this device's own key, so it shows nothing of what colleagues see")
 				}
@@ -95,6 +107,13 @@ Whatever the verdict, the servers must from now on extend both notes.`,
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&isTrusted, "trusted", false, "take the note's root keys on its author's word, for this verdict")
+	return cmd
+}
+
+var adviceOnForeignNote = []string{
+	"Either the servers have forked the file system, or that note is made up. To find out, get a note from an administrator",
+	"on its author's side, in a way that nobody can alter, and run 'forkguard compare --trusted' on it. Send her yours for the same.",
 }
 
 func (a *app) pronounce(c *client.Client, verdict client.Verdict, err error) error {
@@ -112,6 +131,8 @@ func (a *app) pronounce(c *client.Client, verdict client.Verdict, err error) err
 	case errors.As(err, new(*client.Alarm)):
 		a.say("That note shows no fork from this device, but an earlier alarm stands.")
 		return err
+	case errors.Is(err, verify.ErrUnknownNode), errors.Is(err, format.ErrRivalRoots):
+		return advisedError{err, adviceOnForeignNote}
 	case err != nil:
 		return err
 	case verdict == client.Consistent:

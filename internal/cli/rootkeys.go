@@ -49,7 +49,7 @@ They are kept in files outside every home. Scripts give a file's passphrase in
 }
 
 const noRootKeys = "this device has been shown no root keys, so a stolen administrator's key could take over and hide a fork: " +
-	"an administrator must run 'forkguard root init', and if one has, compare notes with her"
+	"an administrator must run 'forkguard root init', and if one has, run 'forkguard compare --trusted' on her note"
 
 func (a *app) warnOfNoRootKeys(c *client.Client) {
 	if c.Status().LacksCharter {
@@ -97,7 +97,8 @@ func newRootInit(a *app) *cobra.Command {
 		Short: "Give a file system from an earlier version its root keys",
 		Long: `Give a file system that was founded before there were root keys its first ones.
 Any administrator can do that once, so do it as soon as the nodes are upgraded.
-Then have colleagues compare what 'forkguard root list' prints with this command's.
+Then send each colleague your 'forkguard note', for 'forkguard compare --trusted'.
+That shows that the servers have kept nobody from these keys.
 
 ` + firstKeysHelp,
 		Args: cobra.NoArgs,
@@ -113,6 +114,7 @@ Then have colleagues compare what 'forkguard root list' prints with this command
 				if err := root.Init(ctx); err != nil {
 					return err
 				}
+				a.say("Now send each colleague your 'forkguard note', for 'forkguard compare --trusted' on each device.")
 				return a.listRootKeys(ctx, c, false)
 			})
 		},

@@ -39,10 +39,6 @@ type evidence struct {
 	keptSize          int64  // of the whole records in their file, or 0 until that has been read
 
 	savingDatedEpochs sync.Mutex // held while they are written to disk
-
-	// What traceSuccession need not do again.
-	tracedPolicy        format.Hash
-	hasRootsFromGenesis bool
 }
 
 // keepEvidence is given each reply with the amendments that it brought, and the verdict
@@ -154,30 +150,6 @@ func (ev *evidence) keptAmendments() []format.Amendment {
 		accepted = int(p.Number) + 1
 	}
 	return verify.GoodChain(ev.readAmendments(), ev.config.FS, accepted)
-}
-
-// traceSuccession brings the verifier's Succession up to its policy. A home that has lost some of its
-// amendments neither gives nor follows endorsements. d.mu is held.
-func (ev *evidence) traceSuccession() {
-	p := ev.verifier.Policy
-	if p == nil || p.Hash == ev.tracedPolicy || ev.hasRootsFromGenesis {
-		return
-	}
-	ev.flushAmendments() // if that fails, some are missing below
-	var chain []format.Amendment
-	for _, a := range ev.allAmendments() {
-		if a.Number == uint64(len(chain)) && p.HasVersion(a.Number, a.Hash()) {
-			chain = append(chain, a)
-		}
-	}
-	ev.hasRootsFromGenesis = len(chain) > 0 && chain[0].Charter != nil
-	if ev.hasRootsFromGenesis || len(chain) < len(p.Versions) {
-		return
-	}
-	var err error
-	ev.verifier.Succession, err = verify.NewSuccession(chain)
-	ev.tracedPolicy = p.Hash
-	ev.raiseIfAlarm(err)
 }
 
 // lastVouches returns those of earlier runs and of this one. The mutex is held.

@@ -56,7 +56,10 @@ func ParseNote(text string) (*verify.Note, error) {
 	}
 	for _, version := range []string{noteVersion, "4", "3"} { // 4 has no trail, and 3 no window either
 		if text, ok := strings.CutPrefix(text, version); ok {
-			return parseNote(text, (*verify.Note).CodeWhole)
+			return parseNote(text, func(n *verify.Note, c *codec.Coder) {
+				n.CodeWhole(c)
+				c.SkipRest() // earlier releases added the amendments behind a first charter
+			})
 		}
 	}
 	if text, ok := strings.CutPrefix(text, "2"); ok {
@@ -112,7 +115,6 @@ func (d *Device) Note(ctx context.Context, disputed ...uint64) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sealer.sealAll(ctx) // if that fails, the note says so
-	d.evidence.traceSuccession()
 	return FormatNote(d.verifier.Note(d.config.FS, append(d.disputedSizes(), disputed...)...))
 }
 
@@ -132,7 +134,6 @@ func (d *core) disputedSizes() []uint64 {
 func (d *Device) snapshot() *verify.Client {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.evidence.traceSuccession()
 	return new(d.verifier)
 }
 
@@ -173,18 +174,30 @@ func (d *Device) Inspect(text string) (isElsewhere, isNews bool) {
 // only asked if the notes alone prove nothing, and only until ctx ends. An
 // earlier alarm is returned beside the verdict, which tells who is on which side.
 func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, error) {
+	return d.judgeNote(ctx, text, d.verifier.Compare)
+}
+
+// CompareTrusted is Compare by verify.Client.CompareTrusted.
+func (d *Device) CompareTrusted(ctx context.Context, text string) (verify.Verdict, error) {
+	return d.judgeNote(ctx, text, d.verifier.CompareTrusted)
+}
+
+// A noteJudge is a method of the device's verifier, and so needs the mutex.
+type noteJudge func(format.Hash, *verify.Note) (verify.Verdict, error)
+
+func (d *Device) judgeNote(ctx context.Context, text string, judge noteJudge) (verify.Verdict, error) {
 	theirs, err := ParseNote(text)
 	if err != nil {
 		return verify.Unproven, err
 	}
 	alarmed := d.Status().Alarm != nil
 	isNew := !d.working.Load()
-	verdict, err := d.compare(ctx, theirs)
+	verdict, err := d.compare(ctx, theirs, judge)
 	if errors.Is(err, verify.ErrUnknownNode) || isNew && err == nil && verdict == verify.Unproven {
 		// It may be this device that is behind, or it has gone by the nodes in its invitation.
 		_, readErr := d.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
 		if readErr == nil {
-			verdict, err = d.compare(ctx, theirs)
+			verdict, err = d.compare(ctx, theirs, judge)
 		} else if errors.As(readErr, new(*Alarm)) && !alarmed {
 			err = readErr
 		}
@@ -201,14 +214,12 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 	return verdict, err
 }
 
-func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdict, error) {
+func (d *Device) compare(ctx context.Context, theirs *verify.Note, judge noteJudge) (verify.Verdict, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.evidence.traceSuccession()
-	verdict, err := d.verifier.Compare(d.config.FS, theirs)
+	verdict, err := judge(d.config.FS, theirs)
 	if err == nil && d.fatal == nil && verdict == verify.Unproven && theirs.Sealed && d.sealer.sealAll(ctx) == nil {
-		d.evidence.traceSuccession()
-		verdict, err = d.verifier.Compare(d.config.FS, theirs)
+		verdict, err = judge(d.config.FS, theirs)
 	}
 	if errors.Is(err, format.ErrRivalRoots) && d.fatal == nil {
 		return verdict, errors.Join(err, d.keepFloors()) // its head may count all the same

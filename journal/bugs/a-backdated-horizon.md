@@ -14,4 +14,4 @@ The same two keys can sign the same bytes today. The device has no memory of tho
 Demanding more users only changes how many must collude, and `vouchers` sets that already. Demanding an administrator would stop all expiry while none is at work.
 A retention of 0 allows no horizon at all.
 
-**Tests.** `TestANewcomerRefusesABackdatedHorizon`, and `TestANewcomersAuditGoesByItsInvitersDates` with real programs. Both failed without the fix. `TestADeviceWithNoRecentDatesRefusesABackdatedHorizon` is expected to fail.
+**Tests.** `TestANewcomerRefusesABackdatedHorizon`, and `TestANewcomersAuditGoesByItsInvitersDates` with real programs. Both failed without the fix. `TestItTakesTwoUsersToBackdateAHorizonForADeviceWithNoRecentDates` shows the limit.

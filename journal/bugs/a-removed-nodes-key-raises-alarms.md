@@ -1,6 +1,6 @@
 # A removed node's key can raise lasting alarms
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: a limit.
 
 **Found by** a review of the known issues. Whoever has that key can sign a false head and stop a device with it, until a `resume` drops the key from the charter.
 
@@ -16,4 +16,4 @@ Date: 2027-01-09. Status: open.
 
 The alarm is true: a server's key has signed two histories. After removing a node that is not trusted, run `resume`.
 
-**Test.** `TestARemovedNodesKeyRaisesNoAlarm` is expected to fail.
+**Test.** `TestARemovedNodesKeyRaisesAlarmsOnlyUntilAResume`.

@@ -1,6 +1,6 @@
 # An unattended job can succeed on a branch that is thrown away
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: a limit of tokens that are asked to be unattended.
 
 **Found by** a review of the limits that the manual states. Each case has a twin with honest servers, in which the one who must decide gets the very same bytes.
 
@@ -11,7 +11,7 @@ Such a token is now [made only on request](../two-kinds-of-token.md#nobody-gets-
 
 **Its report is lost.** To a listener, a job whose datagram was dropped is the same as no job. The job could send it until it is acknowledged, but whoever runs the network drops those too,
 and to the job that is the same as a listener that is down. If it then fails, it is a countersigned job again. If it succeeds, the fork is as hidden as before.
-Against chance loss, it sends to three listeners. A device sends its receipt again with every command. Test: `TestAListenerFindsAForkWhoseReportWasLost`.
+Against chance loss, it sends to three listeners. A device sends its receipt again with every command. Test: `TestAForkWhoseReportWasLostIsFoundByTheDevicesNextOne`.
 
 **Across a `resume`, the listener only warns.** Let an honest cluster serve a job, lose its disks, and be restored from a backup of just before. Its receipt is the one that hostile servers would give a job which they keep before that resume.
 Anybody can send it again later, so an alarm for it would let anybody stop a listener after each honest restore. Only the time differs, and no receipt can prove that:
@@ -23,5 +23,3 @@ Anybody can send it again later, so an alarm for it would let anybody stop a lis
 | a listener, in a value that the job must fetch first | servers or the network withhold it, and an unattended job must go on |
 
 Test: `listener-only-warns-of-a-job-that-is-kept-before-a-resume`.
-
-All three tests are expected to fail.

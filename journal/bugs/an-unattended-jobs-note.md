@@ -59,4 +59,4 @@ These were weighed, and not built:
 and their siblings: about 20 KB for each. They prove the pin or its absence. Pages that are left out prove nothing, so she cannot raise a false alarm, and such a note is never "consistent".
 
 **Tests.** `an-unattended-jobs-note-does-not-prove-its-fork`, `a-copied-homes-note-does-not-prove-its-fork`, `TestANoteWithNoWindowShowsAForkBeyondItsTrail` (which failed without the pages), `TestAnExcerptAboutOtherPinsProvesNothing`, and `trail_test.go` in `verify` and `device`.
-Expected to fail: `TestServersCannotHideAJobsForkBehindEmptyEpochs`, `TestAnHonestNoteIsConsistentBeyondTheTrail`.
+The limits that are left: `TestAJobsForkBeyondTheTrailHoldsItsReaderUntilAnAnswerRaisesTheAlarm`, `TestOneAnswerJoinsAnHonestNoteFromBeyondTheTrail`.

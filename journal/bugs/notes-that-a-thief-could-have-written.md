@@ -1,6 +1,7 @@
 # Some forks raise no alarm, and some stolen keys raise a false one
 
-Date: 2027-01-09. Status: open. No fix is possible within one exchange.
+Date: 2027-01-09. Status: limits, since no fix is possible within one exchange. The three cases of file systems from before root keys ended with [a step that a person takes](../a-person-confirms-the-first-root-keys.md).
+The tables name the tests of that day. `twins_test.go` and `first_charter_test.go` now demand what does hold.
 
 **Found by** a review of the manual's limits. Seven of them miss a fork or accuse honest servers, and had no test that is expected to fail.
 

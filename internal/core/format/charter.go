@@ -57,7 +57,7 @@ type RootSet struct {
 	Keys      []RootKey
 	Threshold uint32
 	// Signatures make this set the successor of the one before. Both sets must meet
-	// their thresholds. The first set has none, or its sponsor's.
+	// their thresholds. The first set has none, or one from an earlier release, which counts for nothing.
 	Signatures []RootSignature
 }
 
@@ -195,22 +195,6 @@ func (h *Charter) Sign(fs Hash, key PrivateKey) (signed bool) {
 		signed = true
 	}
 	return signed
-}
-
-// Sponsor signs the first root keys with the key of the administrator's device that makes them, for
-// a file system that was founded without any. Devices that have seen no charter can check that.
-func (h *Charter) Sponsor(fs Hash, key PrivateKey) {
-	h.Roots[0].Signatures = []RootSignature{{key.Public(), key.Sign(Claim{DomainCharter, fs, h.RootsHash(1)})}}
-}
-
-// HasSponsor reports whether the file system got its first root keys after it was founded.
-func (h *Charter) HasSponsor() bool { return len(h.Roots[0].Signatures) > 0 }
-
-// IsSponsoredBy reports whether a key has called Sponsor.
-func (h *Charter) IsSponsoredBy(fs Hash, key PublicKey) bool {
-	return slices.ContainsFunc(h.Roots[0].Signatures, func(s RootSignature) bool {
-		return s.Key == key && key.Signed(Claim{DomainCharter, fs, h.RootsHash(1)}, s.Signature)
-	})
 }
 
 // Verify checks that the charter is well formed, and signed as its own root keys demand.

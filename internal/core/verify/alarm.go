@@ -19,8 +19,7 @@ type Alarm struct {
 	// Amendments, from the genesis on, let anyone check it. The device adds them.
 	Amendments []format.Amendment
 	// Charter, unless nil, is that of a colleague's head whose signer those may lack.
-	Charter      *format.Charter
-	Endorsements Endorsements // that came with that head
+	Charter *format.Charter
 }
 
 func (a *Alarm) Error() string { return a.Reason }
@@ -29,11 +28,9 @@ func (a *Alarm) Code(c *codec.Coder) {
 	c.String(&a.Reason, 4096)
 	a.Evidence.Code(c)
 	codec.List(c, &a.Amendments, format.MaxDevices)
-	if c.More(a.Charter != nil || len(a.Endorsements) > 0) {
+	if c.More(a.Charter != nil) {
 		codec.Option(c, &a.Charter)
-	}
-	if c.More(len(a.Endorsements) > 0) {
-		a.Endorsements.Code(c)
+		c.SkipRest() // earlier releases added the amendments behind a first charter
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // A note's reader may never hear of the node that signed its heads, if that was added on the other
@@ -49,55 +48,35 @@ func (c *Client) ownNodes() []format.Node {
 
 var errNoRoots = fmt.Errorf("%w: this device has been shown no root keys to check it with, which may be how the servers hide a fork", format.ErrCharter)
 
-// checkCharter returns nil if a note has a charter that the client believes.
-func (c *Client) checkCharter(n *Note, by endorsed) error {
+// checkCharter returns nil if a note has a charter that counts for somebody who believes another.
+func (n *Note) checkCharter(believed *format.Charter) error {
 	switch {
 	case n.Charter == nil:
 		return fmt.Errorf("%w: it is missing", format.ErrCharter)
 	case n.Charter.Generation != n.Head.Generation:
 		return fmt.Errorf("%w: it is not of the head's generation", format.ErrCharter)
-	case c.Invited != nil:
-		return CheckForeignCharter(n.FS, n.Charter, c.Charter(), nil)
-	case by.covers(n.FS, n.Charter):
-		return nil
 	}
-	return CheckForeignCharter(n.FS, n.Charter, c.Charter(), c.Policy)
+	return CheckForeignCharter(n.FS, n.Charter, believed)
 }
 
-// CheckForeignCharter returns nil if the nodes of h count for somebody who has a charter and a policy, or nil for either.
+// CheckForeignCharter returns nil if the nodes of h count for somebody who believes another charter, which may be nil.
 // The side that h is from may have missed a change of root keys, or made another. So it is enough that
 // keys which are still root keys have signed it, or that change.
-func CheckForeignCharter(fs format.Hash, h, believed *format.Charter, p *state.Policy) error {
-	isSponsor := func(d format.Device) bool { return p.Administers(d.ID) && h.IsSponsoredBy(fs, d.Key) }
+func CheckForeignCharter(fs format.Hash, h, believed *format.Charter) error {
 	switch {
-	case believed != nil && h.IsSignedBy(fs, believed.CurrentRoots()):
-		return nil
-	case believed != nil && h.BranchesFrom(fs, believed):
-		return nil
-	case p != nil && mayRestOnSponsor(h, believed) && slices.ContainsFunc(p.Devices, isSponsor):
-		return h.Verify(fs)
 	case believed == nil:
 		return errNoRoots
+	case h.IsSignedBy(fs, believed.CurrentRoots()), h.BranchesFrom(fs, believed):
+		return nil
 	}
 	return h.Follows(fs, believed)
 }
 
-// mayRestOnSponsor reports whether an administrator's word is enough for the first root keys of h. Servers can keep a file
-// system's first charter from one side, where another administrator may then make a second. A stolen key can
-// make one too, and raise an alarm with it. So this ends with the first resume.
-func mayRestOnSponsor(h, believed *format.Charter) bool {
-	return believed == nil || believed.HasSponsor() && believed.Base == (format.Hash{}) && h.RootsHash(1) != believed.RootsHash(1)
-}
-
 // admit returns a note as the client holds it, if both its heads count. That has its signers under the client's own
 // numbers, since no signature covers those, and no charter that is refused. isOwn says that it needs none.
-func (c *Client) admit(n *Note) (admitted *Note, isOwn bool, err error) {
+func (c *Client) admit(n *Note, believed *format.Charter) (admitted *Note, isOwn bool, err error) {
 	copied := *n
-	var by endorsed
-	if c.Invited == nil {
-		by = c.Succession.follow(n.Endorsements, c.Charter(), c.Policy)
-	}
-	doubt := c.checkCharter(n, by)
+	doubt := n.checkCharter(believed)
 	if doubt != nil && doubt != errNoRoots { // a device that recovers may then be able to check it
 		copied.Charter = nil
 	}
@@ -113,7 +92,6 @@ func (c *Client) admit(n *Note) (admitted *Note, isOwn bool, err error) {
 			continue
 		}
 		switch {
-		case signedByOneOf(p, n.FS, by.nodes):
 		case doubt != nil:
 			return nil, false, fmt.Errorf("%w, and %w", ErrUnknownNode, doubt)
 		case !signedByOneOf(p, n.FS, n.Charter.Nodes):
@@ -121,10 +99,11 @@ func (c *Client) admit(n *Note) (admitted *Note, isOwn bool, err error) {
 		}
 		isOwn = false
 	}
+	var foreignNodes []format.PublicKey
 	if doubt == nil {
-		by.nodes = append(by.nodes, n.Charter.Nodes...)
+		foreignNodes = n.Charter.Nodes
 	}
-	copied.Receipt = c.admitReceipt(&copied, by.nodes)
+	copied.Receipt = c.admitReceipt(&copied, foreignNodes)
 	return &copied, isOwn, nil
 }
 
@@ -168,6 +147,13 @@ func (c *Client) isStale(p *format.Checkpoint) bool {
 	}
 	head, charter := *p, c.Policy.Charter
 	return charter == nil || head.Header.Policy != charter.Base || !renumber(&head, c.Policy.FS, c.ownNodes())
+}
+
+// beganUnder reports whether the client has the same first root keys as a charter, or is given none.
+// If not, a thief may have begun its generation, and that sets no head of the charter's aside.
+func (c *Client) beganUnder(h *format.Charter) bool {
+	own := c.Charter()
+	return h == nil || own != nil && own.RootsHash(1) == h.RootsHash(1)
 }
 
 // signedByChartered reports whether a checkpoint's signer is a node that may sign under the client's policy.

@@ -182,8 +182,6 @@ type Client struct {
 	InviterDates InviterDates
 	// LearnedCharter, if not nil, is from elsewhere than the history: see Charter.
 	LearnedCharter *format.Charter
-	// Succession is that of Policy, if the file system was founded without root keys. Only notes need it.
-	Succession *Succession
 	// KeptTrails, unless nil, yields what the device has kept of Accepted.Trail, newest first. Only notes need it.
 	KeptTrails iter.Seq[Trail]
 	// Now is the device's clock, set before each Accept. Only a jump to the

@@ -68,17 +68,12 @@ func (a *Alarm) Check() (*Finding, error) {
 	return f, nil
 }
 
-// ForeignNodes returns the keys of the nodes in the alarm's charter and endorsements, as far as those count for the holder of a policy.
+// ForeignNodes returns the keys of the nodes in the alarm's charter, if that counts for the holder of a policy.
 func (a *Alarm) ForeignNodes(p *state.Policy) []format.PublicKey {
-	var by endorsed
-	if a.Amendments[0].Charter == nil {
-		succession, _ := NewSuccession(a.Amendments) // its error is about notes
-		by = succession.of(p).follow(a.Endorsements, p.Charter, p)
+	if a.Charter == nil || CheckForeignCharter(p.FS, a.Charter, p.Charter) != nil {
+		return nil
 	}
-	if h := a.Charter; h != nil && (by.covers(p.FS, h) || CheckForeignCharter(p.FS, h, p.Charter, p) == nil) {
-		return append(by.nodes, h.Nodes...)
-	}
-	return by.nodes
+	return a.Charter.Nodes
 }
 
 // withNodes returns a policy that has some further nodes.

@@ -20,7 +20,6 @@ func (c *Client) addFloor(theirs *Note, isOwn bool) {
 	floor := *theirs
 	floor.Copies = nil
 	floor.Receipt, floor.Window, floor.Roster = nil, nil, nil
-	floor.Endorsements = nil
 	floor.Trail = nil
 	if isOwn && floor.Head.Generation <= c.Head.Generation {
 		floor.Charter = nil // see Binding for who needs it
@@ -60,7 +59,7 @@ func (c *Client) addFloor(theirs *Note, isOwn bool) {
 // sign a head of any generation, even one that is yet to begin, so each must have come with a charter of its own.
 func (c *Client) Binding(floors []Note) []Note {
 	return slices.DeleteFunc(slices.Clone(floors), func(n Note) bool {
-		admitted, _, err := c.admit(&n)
+		admitted, _, err := c.admit(&n, c.Charter())
 		return err != nil || n.Head.Generation < c.Head.Generation || admitted.Charter == nil
 	})
 }

@@ -51,7 +51,7 @@ func (k *check) checkInvitation() error {
 	k.Invited = nil
 	// Until now, notes were judged by the nodes that the invitation lists, which nobody has signed.
 	k.PendingNotes = slices.DeleteFunc(slices.Clone(k.PendingNotes), func(floor Note) bool {
-		_, _, err := k.admit(&floor)
+		_, _, err := k.admit(&floor, k.Charter())
 		return err != nil
 	})
 	return nil

@@ -40,8 +40,6 @@ type Note struct {
 
 	// Charter is that of the head's policy, if it has one. Only its root keys sign it.
 	Charter *format.Charter
-	// Endorsements are those of that policy, if the file system was founded without root keys.
-	Endorsements Endorsements
 }
 
 // maxNoteWindow is the most bytes of a window that a note carries. Servers choose how many pins they keep, and a note that
@@ -110,11 +108,6 @@ func (n *Note) Code(c *codec.Coder) {
 func (n *Note) CodeWhole(c *codec.Coder) {
 	n.Code(c)
 	codec.Option(c, &n.Charter)
-	if c.More(len(n.Endorsements) > 0) {
-		if n.Endorsements.Code(c); len(n.Endorsements) == 0 {
-			c.Fail("trailing bytes")
-		}
-	}
 }
 
 // ReceiptSize returns that of its receipt, or else of its head.
@@ -139,9 +132,6 @@ func (c *Client) Note(fs format.Hash, disputed ...uint64) *Note {
 	}
 	n.Window = n.Window.forNote(disputed)
 	n.Signature = c.Key.Sign(n.claim())
-	if c.Succession != nil {
-		n.Endorsements = c.Succession.endorsements
-	}
 	return n
 }
 
@@ -285,10 +275,20 @@ func (c *Client) findEvidence(mine, theirs *Note) (e *Evidence, isMutual bool) {
 // Forked comes with an *Alarm, or else with ErrCutOff. The root keys have then chosen this device's history
 // over the author's, so it is for the author alone to stop. But he cannot see that in a note, and must be told.
 func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
+	return c.compare(fs, note, c.Charter())
+}
+
+// CompareTrusted is Compare, but takes the note's root keys on its author's word, for this verdict alone. The author can thus raise the alarm.
+func (c *Client) CompareTrusted(fs format.Hash, note *Note) (Verdict, error) {
+	return c.compare(fs, note, note.Charter)
+}
+
+// compare counts the nodes of any charter that has the root keys of trusted.
+func (c *Client) compare(fs format.Hash, note *Note, trusted *format.Charter) (Verdict, error) {
 	if err := note.check(fs); err != nil {
 		return Unproven, err
 	}
-	theirs, isOwn, err := c.admit(note)
+	theirs, isOwn, err := c.admit(note, trusted)
 	if err != nil {
 		return Unproven, err
 	}
@@ -299,7 +299,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	if conflict == nil && split != nil {
 		conflict = &Evidence{Split: split}
 	}
-	switch isStale := c.isStale(&theirs.Head); {
+	switch isStale := c.isStale(&theirs.Head) && c.beganUnder(trusted); {
 	case isStale && conflict == nil:
 		return Unproven, ErrStaleNote
 	case isStale && mustBeTold:
@@ -314,7 +314,6 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	if conflict != nil {
 		alarm := c.forkAlarm(*conflict)
 		alarm.Charter = theirs.Charter
-		alarm.Endorsements = theirs.Endorsements
 		return Forked, alarm
 	}
 	if believed := c.Charter(); note.Charter != nil && believed != nil && !note.Charter.SharesRoots(believed) {
@@ -338,7 +337,7 @@ func (c *Client) Inspect(fs format.Hash, note *Note) (isElsewhere, isNews bool) 
 	trial.PendingNotes = nil
 	verdict, err := trial.Compare(fs, note)
 	if errors.Is(err, ErrCutOff) {
-		_, isOwn, _ := c.admit(note) // or a key that a resume has dropped could show that for ever
+		_, isOwn, _ := c.admit(note, c.Charter()) // or a key that a resume has dropped could show that for ever
 		return isOwn, false
 	}
 	isItsPolicy := func(v state.Version) bool { return v.Hash == note.Head.Header.Policy }

@@ -33,7 +33,7 @@ func TestAnotherBranchsRootKeysCountOnlyOnThePresentOnesWord(t *testing.T) {
 		"a dropped key added the signer":       {withoutB, changed(b, theirs, theirs), false},
 		"a dropped key signs beside a new one": {withoutB, changed(a, b, a, b, theirs), false},
 	} {
-		if err := verify.CheckForeignCharter(fs, c.other, c.believed, nil); (err == nil) != c.counts {
+		if err := verify.CheckForeignCharter(fs, c.other, c.believed); (err == nil) != c.counts {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -9,6 +9,9 @@ as carol ls / 2>&1 >/dev/null | grep -q "root init" || bug "a command does not s
 as carol status --json 2>/dev/null | grep -q root_keys || bug "status does not say that the root keys are missing"
 as bob root init && bug "somebody who is no administrator has made the root keys"
 ada root init --root-key $T/root --recovery-key $T/recovery >$T/keys || bug "the administrator cannot make the root keys"
+for user in bob carol; do
+  [ "$(ada note | as $user compare --trusted -)" = consistent ] || bug "$user cannot confirm the root keys"
+done
 [ -z "$(as carol ls / 2>&1 >/dev/null)" ] || bug "a command still warns"
 ada root init | cmp - $T/keys || bug "a second run has changed the root keys"
 as carol root list | cmp - $T/keys || bug "a colleague sees other root keys"

@@ -1,13 +1,14 @@
 package branch
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"os"
-	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -71,6 +72,35 @@ func (w *world) wantAlarmFrom(reader, author string, readers *side) {
 	})
 }
 
+// confirmRootKeys is the step that each device of an upgraded file system takes, with an administrator's note.
+func (w *world) confirmRootKeys(name, note string) (verdict client.Verdict, err error) {
+	w.command(name, func(ctx context.Context, c *client.Client) {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		verdict, err = c.CompareTrusted(ctx, note)
+	})
+	return verdict, err
+}
+
+// wantAlarmFromUpgrade has a device refuse an administrator's note, and then take that step, while no server answers.
+func (w *world) wantAlarmFromUpgrade(reader, admin string, readers *side) {
+	w.t.Helper()
+	w.noteOf(reader)
+	note := w.noteOf(admin)
+	readers.intercept(ignoreAll)
+	if verdict, err := w.compare(reader, note); verdict != client.Unproven || !errors.Is(err, verify.ErrUnknownNode) {
+		w.t.Errorf("before the step, %s is told %v: %v", reader, verdict, err)
+	}
+	if verdict, err := w.confirmRootKeys(reader, note); verdict != client.Forked || !w.hasAlarm(reader) {
+		w.t.Errorf("%s is told %v: %v", reader, verdict, err)
+	}
+}
+
+func (w *world) initRootKeys(admin string) {
+	w.goesOn(admin) // her home finds out that the test has used its counters
+	w.withOwnRoot(admin, func(r *client.Root) { w.ok(r.Init(w.ctx)) })
+}
+
 // No key is stolen. After the resume Bob's note is stale to Carol, so only he can find the fork.
 func TestServersThatWithholdTheFirstCharterHideNoFork(t *testing.T) {
 	t.Parallel()
@@ -83,7 +113,7 @@ func TestServersThatWithholdTheFirstCharterHideNoFork(t *testing.T) {
 			if resumes {
 				w.resumeWithOwnRoot("founder", w.main)
 			}
-			w.wantAlarmFrom("bob", "carol", bobs)
+			w.wantAlarmFromUpgrade("bob", "founder", bobs)
 		})
 	}
 }
@@ -97,52 +127,78 @@ func TestADeviceThatHasYetToSeeTheFirstCharterIsConsistent(t *testing.T) {
 	}
 }
 
-// The servers are honest, and Mallory makes up a first charter.
-func TestOnlyAnAdministratorInOfficeCanSponsorAFirstCharter(t *testing.T) {
+func TestConfirmingTheRootKeysOnHonestServersStopsNobody(t *testing.T) {
 	t.Parallel()
-	w := newUpgradedWorld(t, "bob", "mallory")
-	var generation uint32
-	wantRefused := func(why string, sponsor func(*format.Charter)) {
-		t.Helper()
-		note := w.makeUpNote(generation)
-		sponsor(note.Charter)
-		if verdict, err := w.compare("bob", device.FormatNote(note)); !errors.Is(err, verify.ErrBadNote) || !w.goesOn("bob") {
-			t.Fatalf("%s, and Bob is told %v: %v", why, verdict, err)
+	w := newUpgradedWorld(t, "bob", "carol")
+	w.moveToNewNode("founder", w.main, "second")
+	note := w.noteOf("founder")
+	w.noteOf("carol") // she has seen them, and Bob has not
+	for _, name := range []string{"bob", "carol"} {
+		if verdict, err := w.confirmRootKeys(name, note); verdict != client.Consistent || !w.goesOn(name) {
+			t.Errorf("%s is told %v: %v", name, verdict, err)
 		}
 	}
-	fs := w.genesis.Amendment.Hash()
-	by := func(name string) func(*format.Charter) {
-		return func(h *format.Charter) { h.Sponsor(fs, w.keyOf(name)) }
-	}
-	wantRefused("it has no sponsor", func(*format.Charter) {})
-	wantRefused("its sponsor is no administrator", by("mallory"))
-	wantRefused("its sponsor's signature is another's", func(h *format.Charter) {
-		by("mallory")(h)
-		h.Roots[0].Signatures[0].Key = w.keyOf("founder").Public()
-	})
-	w.withOwnRoot("founder", func(r *client.Root) { w.ok(r.SetAdmin(w.ctx, "mallory", true)) })
-	w.as("founder", func(c *client.Client) { w.ok(c.SetAdmin(w.ctx, "mallory", false)) })
-	wantRefused("its sponsor is out of office", by("mallory"))
-	w.resumeWithOwnRoot("founder", w.main)
-	generation = 1
-	wantRefused("there has been a resume", by("founder"))
 }
 
-// The stolen key also tries to pass the true root keys off as ones that it has sponsored.
-func TestNoSponsorCountsWhereThereWereRootKeysFromTheStart(t *testing.T) {
+// The servers are honest, and Mallory makes up a first charter. Earlier releases believed one that an administrator's key had signed.
+func TestNoAdministratorsKeyMakesRootKeysCount(t *testing.T) {
+	t.Parallel()
+	w := newUpgradedWorld(t, "bob", "mallory")
+	wantRefused := func(generation uint32) {
+		t.Helper()
+		note := w.makeUpNote(generation)
+		w.wantRefused("bob", device.FormatNote(note))
+		w.signFirstRootKeys(note.Charter, w.keyOf("founder"))
+		w.wantRefused("bob", device.FormatNote(note))
+	}
+	wantRefused(0)
+	w.initRootKeys("founder")
+	wantRefused(0)
+	w.resumeWithOwnRoot("founder", w.main)
+	wantRefused(1)
+}
+
+// signFirstRootKeys does what "root init" did up to 2f4f95cf.
+func (w *world) signFirstRootKeys(h *format.Charter, key format.PrivateKey) {
+	claim := format.Claim{Domain: format.DomainCharter, FS: w.genesis.Amendment.Hash(), Digest: h.RootsHash(1)}
+	h.Roots[0].Signatures = []format.RootSignature{{Key: key.Public(), Signature: key.Sign(claim)}}
+}
+
+func TestAFirstCharterOfAnEarlierReleaseStillCounts(t *testing.T) {
+	t.Parallel()
+	w := newUpgradedWorld(t, "bob", "carol")
+	w.ShowLatest = true
+	w.main.amendWith(w.keyOf("founder"), func(b *Branch) format.Edits {
+		p := policyOf(b)
+		h, settings := p.DraftCharter(), p.Settings
+		h.Roots = []format.RootSet{fx.Roots(1, w.Root)}
+		w.signFirstRootKeys(h, w.keyOf("founder"))
+		h.Sign(p.FS, w.Root)
+		settings.Apply = format.ApplyCharter
+		return format.Edits{Charter: h, Settings: &settings}
+	})
+	w.noteOf("bob")
+	bobs := w.split("bob")
+	w.addSecondNode("founder")
+	w.main.signAs(1, "second")
+	w.wantAlarmFrom("bob", "carol", bobs)
+}
+
+// The stolen key also tries to pass the true root keys off as ones that it has made.
+func TestNoAdministratorCanSignRootKeysThatWereThereFromTheStart(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, "bob", "mallory")
 	fs, stolen := w.genesis.Amendment.Hash(), w.keyOf("founder")
 	if w.main.amendAsThief(stolen, func(b *Branch) format.Edits {
 		h := policyOf(b).DraftCharter()
 		h.Sign(fs, w.Root)
-		h.Sponsor(fs, stolen)
+		w.signFirstRootKeys(h, stolen)
 		return format.Edits{Charter: h}
 	}) {
-		t.Error("a charter has got a sponsor")
+		t.Error("the first root keys have got a signature")
 	}
 	note := w.makeUpNote(0)
-	note.Charter.Sponsor(fs, stolen)
+	w.signFirstRootKeys(note.Charter, stolen)
 	if verdict, err := w.compare("bob", device.FormatNote(note)); !errors.Is(err, format.ErrRivalRoots) || !w.goesOn("bob") {
 		t.Errorf("Bob is told %v: %v", verdict, err)
 	}
@@ -151,13 +207,22 @@ func TestNoSponsorCountsWhereThereWereRootKeysFromTheStart(t *testing.T) {
 // No key is stolen. Each administrator is shown no charter, makes one, and adds a node.
 func TestAFirstCharterOnEachSideHidesNoFork(t *testing.T) {
 	t.Parallel()
-	w := newUpgradedWorld(t, "bob", "carol", "dave")
-	w.ShowLatest = true
-	w.main.amendAsThief(w.keyOf("founder"), appointing(1, true)) // as she did with ee36c88
-	bobs := w.split("bob", "dave")
-	w.moveToNewNode("founder", w.main, "second")
-	w.moveToNewNode("bob", bobs, "third")
-	w.wantAlarmFrom("carol", "dave", w.main)
+	for name, resumes := range map[string]bool{"a new node": false, "a new node and a resume": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newUpgradedWorld(t, "bob", "carol", "dave")
+			w.ShowLatest = true
+			w.main.amendAsThief(w.keyOf("founder"), appointing(1, true)) // as she did with ee36c88
+			bobs := w.split("bob", "dave")
+			for admin, here := range map[string]*side{"bob": bobs, "founder": w.main} {
+				w.moveToNewNode(admin, here, admin+"'s node")
+				if resumes {
+					w.resumeWithOwnRoot(admin, here)
+				}
+			}
+			w.wantAlarmFromUpgrade("dave", "founder", bobs)
+		})
+	}
 }
 
 // No key is stolen. Alice adds a root key on one side, and the key that she had signs for a node and a resume on the other.
@@ -252,69 +317,78 @@ func TestAThiefsFirstCharterHidesNoFork(t *testing.T) {
 		t.Fatal("the attack was not set up")
 	}
 	bobs.signAs(1, thiefsNode)
-	w.wantAlarmWithNoServer("carol", "bob")
+	ofBob := w.noteOf("bob")
+	w.wantRefused("founder", ofBob)
+	bobs.intercept(ignoreAll)
+	if verdict, err := w.confirmRootKeys("bob", w.noteOf("founder")); verdict != client.Forked || !w.hasAlarm("bob") {
+		t.Errorf("Bob is told %v: %v", verdict, err)
+	}
 }
 
-// The fork is older than the upgrade, each side has got a node since, and nobody has made root keys.
+// The fork is older than the upgrade, and each side has got a node since.
 func TestNodesFromBeforeTheFirstCharterHideNoFork(t *testing.T) {
 	t.Parallel()
 	w := newUpgradedWorld(t, "bob", "carol")
-	for here, node := range map[*side]string{w.split("bob"): "second", w.main: "third"} {
+	w.ShowLatest = true
+	bobs := w.split("bob")
+	for here, node := range map[*side]string{bobs: "second", w.main: "third"} {
 		here.amendAsThief(w.keyOf("founder"), func(*Branch) format.Edits { // as an administrator did with ee36c88
 			return format.Edits{Nodes: []format.Node{{ID: 1, Key: fx.Key(node).Public(), Addr: "127.0.0.1:1"}}}
 		})
 		here.signAs(1, node)
 	}
-	w.wantAlarmWithNoServer("carol", "bob")
+	w.initRootKeys("founder")
+	w.wantAlarmFromUpgrade("bob", "founder", bobs)
 }
 
-// wantAlarmWithNoServer has two devices swap notes. The reader is on the main side, and must have the alarm.
-func (w *world) wantAlarmWithNoServer(reader, author string) {
-	w.t.Helper()
-	readers := w.noteOf(reader)
-	w.wantAlarmFrom(reader, author, w.main)
-	if verdict, _ := w.compare(author, readers); verdict == client.Consistent {
-		w.t.Errorf("%s is told %v", author, verdict)
-	}
-}
-
-// The thief pads the amendment that adds his node, so that no note can carry it.
-func TestEndorsementsTooLargeForANoteHideNoFork(t *testing.T) {
+func TestAForkWhoseSidesRevokedEachOthersKeysRaisesAnAlarm(t *testing.T) {
 	t.Parallel()
-	w := newUpgradedWorld(t, "bob")
-	w.main.amendAsThief(w.keyOf("founder"), func(b *Branch) format.Edits {
-		edits := admittingThiefsNode(b)
-		edits.Groups = slices.Repeat([]format.Group{{Name: strings.Repeat("x", 255)}}, 33_000)
-		return edits
-	})
-	w.main.signAs(1, thiefsNode)
-	if w.noteOf("bob"); !w.hasAlarm("bob") {
-		t.Error("Bob gives a note that nobody can judge, and goes on")
+	w := newUpgradedWorld(t, "dave", "bob", "carol")
+	w.ShowLatest = true
+	w.main.amendAsThief(w.keyOf("founder"), appointing(1, true))
+	bobs := w.split("bob")
+	w.main.amendAsThief(w.keyOf("founder"), revoking(1))
+	bobs.amendAsThief(w.keyOf("dave"), revoking(0))
+	for admin, here := range map[string]*side{"founder": w.main, "dave": bobs} {
+		here.amendAsThief(w.keyOf(admin), func(b *Branch) format.Edits {
+			edits := admittingThiefsNode(b)
+			edits.Nodes[0].Key = fx.Key(admin + "'s node").Public()
+			return edits
+		})
+		here.signAs(1, admin+"'s node")
 	}
+	w.initRootKeys("founder")
+	w.wantAlarmFromUpgrade("bob", "founder", bobs)
 }
 
-// Carol's servers are honest. Mallory makes up a branch and its node, with a key that Carol has seen lose its office,
-// and Bob helps her. Had the servers led him there, Carol would get the same note. So that fork cannot raise her alarm.
-func TestEndorsementsByAKeyOutOfOfficeStopNobody(t *testing.T) {
+// Carol's servers are honest. Mallory makes up a branch and its node, and Bob helps her.
+func TestANodeThatOnlyAnAdministratorHasAddedStopsNobody(t *testing.T) {
 	t.Parallel()
-	for name, dismissal := range map[string]func(*Branch) format.Edits{"revoked": revoking(1), "dismissed": appointing(1, false)} {
+	for name, since := range map[string]func(*Branch) format.Edits{"in office": nil, "revoked": revoking(1), "dismissed": appointing(1, false)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newUpgradedWorld(t, "mallory", "bob", "carol")
 			w.ShowLatest = true
 			w.main.amendAsThief(w.keyOf("founder"), appointing(1, true))
 			madeUp := w.split("bob")
-			w.main.amendAsThief(w.keyOf("founder"), dismissal)
+			if since != nil {
+				w.main.amendAsThief(w.keyOf("founder"), since)
+			}
 			madeUp.amendAsThief(w.keyOf("mallory"), admittingThiefsNode)
 			madeUp.signAs(1, thiefsNode)
-			note := w.noteOf("bob")
-			if len(fx.Must(device.ParseNote(note)).Endorsements) != 3 {
-				t.Fatal("the attack was not set up")
-			}
-			w.noteOf("carol")
-			if verdict, err := w.compare("carol", note); verdict != client.Unproven || !errors.Is(err, verify.ErrUnknownNode) || !w.goesOn("carol") {
-				t.Errorf("Carol is told %v: %v", verdict, err)
-			}
+			w.wantRefused("carol", w.noteOf("bob"))
 		})
 	}
+}
+
+func TestAnAppointmentThatNeverAppliedRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newUpgradedWorld(t, "mallory", "bob", "carol")
+	w.ShowLatest = true
+	madeUp := w.split("bob")
+	madeUp.amendAsThief(w.keyOf("founder"), appointing(1, true))
+	madeUp.amendAsThief(w.keyOf("mallory"), admittingThiefsNode)
+	madeUp.signAs(1, thiefsNode)
+	w.main.pad(100)
+	w.wantRefused("carol", w.noteOf("bob"))
 }

@@ -5,35 +5,12 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // Each exchange here has a twin with the same notes, which must end the other way.
 // See journal/bugs/notes-that-a-thief-could-have-written.md.
-
-// showMissedFork has two devices on different sides swap notes.
-func (w *world) showMissedFork(a, b string) {
-	ofA, ofB := w.noteOf(a), w.noteOf(b)
-	toA, errA := w.compare(a, ofB)
-	toB, errB := w.compare(b, ofA)
-	if toA == client.Consistent || toB == client.Consistent {
-		w.t.Fatal("a fork was called consistent")
-	}
-	if !w.hasAlarm(a) && !w.hasAlarm(b) {
-		openbug.Shown(w.t, "nobody has an alarm: %s is told %v (%v), and %s %v (%v)", a, toA, errA, b, toB, errB)
-	}
-}
-
-// showFalseAlarm gives Carol, whose servers are honest, a note that none of their nodes has signed.
-func (w *world) showFalseAlarm(note string) {
-	w.noteOf("carol")
-	if _, err := w.compare("carol", note); w.hasAlarm("carol") {
-		openbug.Shown(w.t, "honest servers are accused: %v", err)
-	}
-}
 
 func (w *world) newRootKey(file string) client.RootKey {
 	return fx.Must(client.ParseRootKey(fx.Must(client.NewRootKey("", file, nil)).String()))
@@ -67,37 +44,9 @@ func TestAForkUnderReplacedRootKeysEndsWithAnErrorOnBothSides(t *testing.T) {
 	ofBob, ofCarol := w.noteOf("bob"), w.noteOf("carol")
 	w.wantRefused("bob", ofCarol)
 	w.wantRefused("carol", ofBob)
-}
-
-func TestAForkWhoseSidesRevokedEachOthersKeysRaisesAnAlarm(t *testing.T) {
-	openbug.Expect(t)
-	w := newUpgradedWorld(t, "dave", "bob", "carol")
-	w.ShowLatest = true
-	w.main.amendAsThief(w.keyOf("founder"), appointing(1, true))
-	bobs := w.split("bob")
-	w.main.amendAsThief(w.keyOf("founder"), revoking(1))
-	bobs.amendAsThief(w.keyOf("dave"), revoking(0))
-	for admin, here := range map[string]*side{"founder": w.main, "dave": bobs} {
-		here.amendAsThief(w.keyOf(admin), func(b *Branch) format.Edits {
-			edits := admittingThiefsNode(b)
-			edits.Nodes[0].Key = fx.Key(admin + "'s node").Public()
-			return edits
-		})
-		here.signAs(1, admin+"'s node")
+	if verdict, err := w.confirmRootKeys("bob", w.noteOf("laptop")); verdict != client.Forked || !w.hasAlarm("bob") {
+		t.Errorf("Bob trusts the other side's administrator, and is told %v: %v", verdict, err)
 	}
-	w.showMissedFork("bob", "carol")
-}
-
-func TestAForkWhoseSidesResumedUnderTheirOwnFirstRootKeysRaisesAnAlarm(t *testing.T) {
-	openbug.Expect(t)
-	w := newUpgradedWorld(t, "bob", "carol", "dave")
-	w.ShowLatest = true
-	w.main.amendAsThief(w.keyOf("founder"), appointing(1, true))
-	for admin, here := range map[string]*side{"bob": w.split("bob", "dave"), "founder": w.main} {
-		w.moveToNewNode(admin, here, admin+"'s node")
-		w.resumeWithOwnRoot(admin, here)
-	}
-	w.showMissedFork("carol", "dave")
 }
 
 func TestNewNotesShowAForkWhoseOldOnesAreBothStale(t *testing.T) {
@@ -135,16 +84,4 @@ func TestARootKeyFromABranchThatLostCountsOnlyUntilItsSignerIsReplaced(t *testin
 	}
 	w.replaceRootKey()
 	w.wantRefused("carol", note)
-}
-
-func TestAnAppointmentThatNeverAppliedRaisesNoAlarm(t *testing.T) {
-	openbug.Expect(t)
-	w := newUpgradedWorld(t, "mallory", "bob", "carol")
-	w.ShowLatest = true
-	madeUp := w.split("bob")
-	madeUp.amendAsThief(w.keyOf("founder"), appointing(1, true))
-	madeUp.amendAsThief(w.keyOf("mallory"), admittingThiefsNode)
-	madeUp.signAs(1, thiefsNode)
-	w.main.pad(100)
-	w.showFalseAlarm(w.noteOf("bob"))
 }
