@@ -1,26 +1,24 @@
 package frontend
 
 import (
-	"math"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
-	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/fair"
 )
 
 // A device that accepts no vouches must replay the history up to each of its
 // operations. If the history grows faster than it replays, each operation takes
 // longer than the last, without bound. So its node measures how fast it replays,
-// and while it lags all nodes apply backpressure to the heaviest users: see ration.go.
+// and while it lags all nodes apply backpressure to the heaviest users: see package fair.
 const (
 	// A device lags if it has yet to replay lagBytes, and the oldest were sent lagAfter ago.
 	lagBytes = 256 << 10
 	lagAfter = 300 * time.Millisecond
 	// One that has replayed nothing for this long is not waited for.
 	replayIdle = 10 * time.Second
-	// A node looks for lag this often, and what it finds counts for lagLasts.
+	// A node looks for lag this often.
 	lagEvery = 100 * time.Millisecond
-	lagLasts = 5 * time.Second
 	// A voucher's own operations wait behind its replays. So it is sent no more while it has
 	// fullBytes to replay, if that is also more than it has recently replayed in a second.
 	fullBytes = 1 << 20
@@ -30,10 +28,8 @@ const (
 
 // A Lag says that a node has devices that accept no vouches, and how fast the slowest replays.
 type Lag struct {
-	BytesPerSecond uint64 // noLag if all keep up
+	BytesPerSecond uint64 // fair.NoLag if all keep up
 }
-
-const noLag = math.MaxUint64
 
 func (l *Lag) Code(c *codec.Coder) { codec.Uint(c, &l.BytesPerSecond) }
 
@@ -94,30 +90,20 @@ func (b *backlog) lags(now time.Time) bool {
 }
 
 // rate returns the bytes a second that a lagging device replays, if it is about to
-// finish its oldest reply. For any other device it returns noLag.
+// finish its oldest reply. For any other device it returns fair.NoLag.
 func (b *backlog) rate(now time.Time) uint64 {
 	if !b.lags(now) {
-		return noLag
+		return fair.NoLag
 	}
 	took := max(b.doneTime+b.spentOnOldest(now), time.Millisecond)
 	return uint64(float64(b.doneBytes+b.sent[0].bytes) / took.Seconds())
 }
 
-// backpressure is what a node knows of the cluster's devices that accept no vouches.
+// backpressure watches this node's devices that accept no vouches.
 type backpressure struct {
-	replayers   map[*session]struct{} // this node's sessions that accept no vouches
+	replayers   map[*session]struct{}
 	lagLookedAt time.Time
 	lagLoggedAt time.Time
-
-	replayingUntil time.Time // until then, some device is taken to be replaying
-	slowest        Lag
-	slowestUntil   time.Time
-	solitude       solitude
-
-	// What each user has added to the history in this second, in time at the full ration.
-	added      map[format.UserID]time.Duration
-	addedSince time.Time
-	heavyUsers int // those who took over half of the smallest ration in the second before
 }
 
 // findLag tells all nodes of this node's slowest replaying device. The front's mutex is held.
@@ -137,8 +123,8 @@ func (f *Frontend) findLag(now time.Time) {
 	}
 	lag := Lag{slowest.backlog.rate(now)}
 	f.Broadcast(PeerMsg{Lag: &lag})
-	f.recordLag(lag, now)
-	if lag.BytesPerSecond < 2*replayByteRate && now.Sub(f.lagLoggedAt) > time.Minute {
+	f.shares.NoteReplayer(lag.BytesPerSecond, now)
+	if lag.BytesPerSecond < 2*fair.ByteRate && now.Sub(f.lagLoggedAt) > time.Minute {
 		f.lagLoggedAt = now
 		policy := f.tip.State.Policy
 		f.Logger.Warn("the heaviest users are slowed for a device that replays slowly", "device", slowest.device,
@@ -147,42 +133,4 @@ func (f *Frontend) findLag(now time.Time) {
 }
 
 // HearLag takes another node's report of its slowest device.
-func (f *Frontend) HearLag(lag Lag) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.recordLag(lag, time.Now())
-}
-
-func (f *Frontend) recordLag(lag Lag, now time.Time) {
-	f.replayingUntil = now.Add(lagLasts)
-	if now.After(f.slowestUntil) || lag.BytesPerSecond <= f.slowest.BytesPerSecond {
-		f.slowest = lag
-		f.slowestUntil = now.Add(lagLasts)
-	}
-}
-
-// countHeavyUsers begins a new second of f.added, if one is due.
-func (f *Frontend) countHeavyUsers(now time.Time) {
-	elapsed := now.Sub(f.addedSince)
-	if elapsed < time.Second {
-		return
-	}
-	f.heavyUsers = 0
-	for _, added := range f.added {
-		if added > elapsed/(2*maxSlowdown) {
-			f.heavyUsers++
-		}
-	}
-	f.added = map[format.UserID]time.Duration{}
-	f.addedSince = now
-}
-
-// slowdown returns what every user's ration is now divided by. The heavy users
-// together get half of what the slowest device replays, so that it catches up.
-func (f *Frontend) slowdown(now time.Time) float64 {
-	if now.After(f.slowestUntil) {
-		return 1
-	}
-	each := float64(f.slowest.BytesPerSecond) / 2 / float64(max(f.heavyUsers, 1))
-	return min(max(replayByteRate/max(each, 1), 1), maxSlowdown)
-}
+func (f *Frontend) HearLag(lag Lag) { f.shares.NoteReplayer(lag.BytesPerSecond, time.Now()) }

@@ -33,12 +33,6 @@ const (
 
 	// A connection is closed if its peer takes nothing for about this long.
 	stallLimit = 30 * time.Second
-
-	// A user's heavy updates get one part in applyShare of the node's time. They
-	// wait while the user is more than applyBurst ahead of that.
-	applyShare   = 3
-	applyBurst   = time.Second
-	maxApplyDebt = 3 * time.Second
 )
 
 // userLimits is what one user has of the node.
@@ -55,11 +49,6 @@ type userLimits struct {
 	reads         int
 	// lastingChecks is the memory of the updates whose checks do not end with their sessions.
 	lastingChecks int
-	paidAt        time.Time // when its heavy updates will have been within its part of the time
-	// refilledAt is when its bucket for the history will be full again: see ration.go.
-	refilledAt time.Time
-	// sealsPaidAt is the same for the seals that each of its devices gets beyond that.
-	sealsPaidAt map[format.DeviceID]time.Time
 	// allowedAt is when its allowance will have covered what it took of the disks' reserve: see reserve.go.
 	allowedAt time.Time
 }
@@ -263,30 +252,4 @@ func (s *session) awaitUnsent(size int) error {
 		}
 	}
 	return nil
-}
-
-// chargeTime notes how long users' heavy updates have kept the node busy. The
-// front's mutex is held.
-func (f *Frontend) chargeTime(took map[format.UserID]time.Duration, now time.Time) {
-	for user, d := range took {
-		if f.hasSolitaryDevice(now) {
-			d /= applyShare
-		}
-		f.limitsOf(user).charge(d, now)
-	}
-}
-
-func (s *userLimits) charge(took time.Duration, now time.Time) {
-	debt := max(s.paidAt.Sub(now), 0) + applyShare*took
-	s.paidAt = now.Add(min(debt, maxApplyDebt))
-}
-
-// mustWait reports whether the session's updates must wait, because its user has had
-// its part of the time or of the history. The front's mutex is held.
-func (s *session) mustWait() bool {
-	if s.job != nil && s.job.Token.Expires <= s.frontend.tip.Header.Date { // see calendarGrace
-		return true
-	}
-	now := time.Now()
-	return s.frontend.overRation(s.limits, s.burst(now), now) || s.limits.paidAt.Sub(now) > applyBurst
 }

@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/fair"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
@@ -13,6 +14,7 @@ import (
 func bareFront() *Frontend {
 	f := &Frontend{tip: &ledger.Epoch{State: &state.State{Policy: team.Policy}}, userLimits: map[format.UserID]*userLimits{}}
 	f.vouched = new(ledger.Vouched)
+	f.isCurrent.Store(true)
 	return f
 }
 
@@ -21,7 +23,8 @@ func (f *Frontend) sessionOf(user format.UserID) *session {
 }
 
 func saveOf(s *session, op format.Op, size int) *save {
-	return &save{session: s, entry: ledger.Entry{Structure: format.Structure{Op: op}}, size: size, weight: 1, stored: true}
+	entry := ledger.Entry{Structure: format.Structure{Op: op}}
+	return &save{session: s, entry: entry, size: size, demand: fair.Save{IsSeal: entry.Structure.IsLight()}, stored: true}
 }
 
 func TestThereIsAlwaysRoomForSealsAndRevocations(t *testing.T) {
@@ -44,27 +47,6 @@ func TestThereIsAlwaysRoomForSealsAndRevocations(t *testing.T) {
 	if !takes(2, format.OpUpdate, 10<<10) || !takes(0, format.OpAmend, 1<<20) {
 		t.Error("a full node has no room for a small save, or for a revocation")
 	}
-}
-
-func TestAUserWhoKeepsTheNodeBusyWaitsExceptToSeal(t *testing.T) {
-	f := bareFront()
-	busy, other := f.sessionOf(1), f.sessionOf(2)
-	busy.saves = []*save{saveOf(busy, format.OpSeal, 1), saveOf(busy, format.OpUpdate, 1)}
-	other.saves = []*save{saveOf(other, format.OpUpdate, 1)}
-	check := func(when string, want int) {
-		t.Helper()
-		busy.release()
-		other.release()
-		if len(f.saves) != want {
-			t.Fatalf("%s, %d saves are with the proposer", when, len(f.saves))
-		}
-	}
-	check("at first", 3)
-	f.chargeTime(map[format.UserID]time.Duration{1: time.Hour}, time.Now().Add(time.Minute))
-	f.requeue()
-	check("after a costly epoch", 2)
-	busy.limits.paidAt = time.Now()
-	check("once that is paid for", 3)
 }
 
 func TestASlowVoucherHoldsUpUpdatesOnlyForAMoment(t *testing.T) {

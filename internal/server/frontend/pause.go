@@ -7,10 +7,8 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
-// A renewal cannot overtake an update that waits for the ration, and any user can lower the
-// ration by pretending to lag. That must not cost other users their leases and locks. So a session with holds
-// has its updates let through on credit, and is then asked to pause for as long before it signs any
-// more. A session that does not pause uses up the credit, and is throttled like any other.
+// While some device lags, a session with holds has its updates let through on credit, and is then asked to pause for
+// as long before it signs any more. A session that does not pause uses up the credit, and is throttled like any other.
 
 // noteRenewal notes whether the session has holds. The front's mutex is held.
 func (s *session) noteRenewal(r *format.Renewal) {
@@ -19,21 +17,14 @@ func (s *session) noteRenewal(r *format.Renewal) {
 	}
 }
 
-// burst returns how far this session may draw on its user's token bucket, while some device replays
-// everything. In bytes, that is never more than shortBurst is at the full rate.
-func (s *session) burst(now time.Time) time.Duration {
-	if !s.hasHolds {
-		return shortBurst
-	}
-	return time.Duration(s.frontend.slowdown(now) * float64(shortBurst))
-}
-
 // askToPause is called when one of the session's structures has been charged for.
 // The front's mutex is held.
 func (s *session) askToPause(structure *format.Structure, now time.Time) {
-	debt := s.limits.refilledAt.Sub(now) - shortBurst
-	if s.hasHolds && debt > 0 && !structure.IsLight() && now.Before(s.frontend.replayingUntil) {
-		s.pause.Store(uint32(debt.Milliseconds()))
+	if !s.hasHolds || structure.IsLight() {
+		return
+	}
+	if pause := s.frontend.shares.Pause(s.user, now); pause > 0 {
+		s.pause.Store(uint32(pause.Milliseconds()))
 		s.wakeUp()
 	}
 }

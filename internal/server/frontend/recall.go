@@ -199,8 +199,7 @@ func (s *session) mayRelease(v *save) bool {
 		return true
 	}
 	now := time.Now()
-	// The search for obstacles can be as costly as the update, and holds the mutex.
-	defer func() { s.limits.charge(time.Since(now), now) }()
+	defer s.chargeSearch(now)
 	if structure.Renewal != nil && s.declines(v, now) {
 		v.entry.Void = true
 	}

@@ -7,20 +7,14 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/fair"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-const (
-	// Blocks go through the log, which spares a save one wait for disks, as
-	// long as sending them to every node costs no more than this.
-	logBlockBytes = 64 << 10
-	// One session has no more than this in the log's hands, so that a bulk
-	// load leaves room between its updates for everyone else's.
-	sessionWeight  = 1024
-	bytesPerWeight = 4 << 10
-)
+// Blocks go through the log, which spares a save one wait for disks, as
+// long as sending them to every node costs no more than this.
+const logBlockBytes = 64 << 10
 
 // A save is a counted structure that awaits its answer.
 type save struct {
@@ -28,7 +22,8 @@ type save struct {
 	entry   ledger.Entry
 	hash    format.Hash
 	size    int // in memory
-	weight  int
+	demand  fair.Save
+	deposit fair.Deposit // from its release until it is applied
 	stageTimes
 
 	needsReceipt     bool
@@ -49,7 +44,6 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 	v.arrived = time.Now()
 	v.needsReceipt = !structure.IsPlainSeal()
 	s.releases.passedAt = v.arrived // it ends pins as a release does
-	v.weight = max(ledger.Weight(structure), state.StructureSize(structure)/bytesPerWeight)
 	policy := f.Ledger.Tip().State.Policy
 	if !s.key.Signed(format.StructureClaim(policy.FS, v.hash), structure.Signature) {
 		return refusal(wire.BadRequest, "the structure's signature is wrong")
@@ -80,6 +74,7 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 		detained = carried > 0 && f.Blocks.Behind()
 		v.entry.Blocks, r.Blocks, v.stored = r.Blocks, nil, len(absent) == 0 && !detained
 	}
+	v.demand = demandOf(&v.entry)
 	f.Ledger.Prefetch(structure)
 	needsStoring, err := s.enqueueSave(v)
 	if needsStoring {
@@ -152,7 +147,6 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 	s.noteRenewal(structure.Renewal)
 	f.stats.Saves++
 	s.operations++
-	s.updates.add(1, now)
 	s.markBusy(now)
 	s.noteCounter(counter, now)
 	if v.appliedAt > 0 {
@@ -205,6 +199,7 @@ func (s *session) noteCounter(counter uint32, now time.Time) {
 		if v.appliedAt == 0 {
 			v.appliedAt = s.frontend.due
 			v.ordered = now
+			s.frontend.shares.Refund(&v.deposit)
 			s.markWaiting(now)
 		}
 	}
@@ -220,51 +215,4 @@ func (s *session) followsALoser() bool {
 	}
 	tip, structure := s.frontend.tip, &s.saves[next].entry.Structure
 	return structure.Counter == tip.Counter(s.device)+1 && structure.Prev != tip.Device(s.device).Last
-}
-
-// release hands the proposer those saves that are ready, in order.
-func (s *session) release() {
-	weight := 0
-	s.throttled = false
-	for ahead, v := range s.saves {
-		if v.appliedAt > 0 {
-			continue
-		}
-		if s.stranded || !v.stored || weight >= sessionWeight {
-			return
-		}
-		weight += v.weight
-		if v.released {
-			continue
-		}
-		if s.exceedsShare(v, ahead) {
-			return // until the next answer
-		}
-		if s.mustWait() {
-			s.throttled = !v.entry.Structure.IsLight() || !s.limits.takeSeal(s.sealAccount(), time.Now())
-		}
-		if s.throttled {
-			return
-		}
-		if !s.mayRelease(v) {
-			return
-		}
-		if !s.mayGrow(&v.entry.Structure) {
-			v.entry.Void = true
-			s.treeWasFull.Store(true)
-		}
-		v.released = true
-		s.frontend.saves = append(s.frontend.saves, v)
-	}
-}
-
-// withdraw takes a save back from the proposer if it may have to wait, for its user's
-// ration or for a hold that is still young. It reports whether it did.
-func (s *save) withdraw() bool {
-	if !s.session.throttled && !s.session.mustWait() && s.session.frontend.tip.Header.Holders == 0 {
-		return false
-	}
-	s.released = false
-	s.session.throttled = true
-	return true
 }

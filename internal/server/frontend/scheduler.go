@@ -112,7 +112,6 @@ func (f *Frontend) sample(now time.Time) {
 	f.past[len(f.past)-1], f.sampled = sizeSample{f.due, f.vouched.Size}, now
 	f.delay.tick(f.seats)
 	f.adjustPace(now)
-	f.flood.observe(f.lastItemTook+f.delay.last, now)
 	f.Ledger.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].due {
 		f.silence, f.advanced = f.silence*99/100, now

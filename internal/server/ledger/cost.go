@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"time"
-
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -27,11 +25,9 @@ const (
 // usage is what each user's heavy structures have cost, in one entry of the log.
 type usage struct {
 	byUser map[format.UserID]int
-	total  int // of all structures
 }
 
 func (u *usage) add(p *state.Policy, id format.DeviceID, cost int) {
-	u.total += cost
 	if cost <= lightCost || int(id) >= len(p.Devices) {
 		return
 	}
@@ -48,18 +44,6 @@ func (u *usage) exhausted(p *state.Policy, s *format.Structure) bool {
 		return false
 	}
 	return u.byUser[p.UserOf(s)] > state.MaxCost
-}
-
-// divide shares out the time that the entry took, by cost.
-func (u *usage) divide(took time.Duration) map[format.UserID]time.Duration {
-	if u.byUser == nil {
-		return nil
-	}
-	shares := make(map[format.UserID]time.Duration, len(u.byUser))
-	for user, cost := range u.byUser {
-		shares[user] = time.Duration(float64(took) * float64(cost) / float64(u.total))
-	}
-	return shares
 }
 
 // sizeOf returns a little more than the bytes that structures take.

@@ -114,8 +114,8 @@ func TestOneUserHasALimitedPartOfAnEntry(t *testing.T) {
 	if waiting := s.writer.NextCounter() - 1 - vector.At(s.writer.Device.Slot()); waiting != 1 || vector.At(other.Device.Slot()) != 1 {
 		t.Errorf("%d updates were left for later, and the vector is %v", waiting, vector)
 	}
-	if took := s.Tip().Took; len(took) != 1 || took[0] <= 0 {
-		t.Errorf("the time is put down to %v", took)
+	if took := s.Tip().Took; took <= 0 {
+		t.Errorf("the entry took %v", took)
 	}
 }
 

@@ -1,4 +1,4 @@
-package frontend
+package fair
 
 import (
 	"testing"
@@ -19,22 +19,19 @@ func TestOnlyADeviceThatHasTheClusterToItselfImportsBeyondItsRation(t *testing.T
 		{name: "a colleague's recent read", colleagueAt: 5 * time.Second, waits: true},
 		{name: "a device that replays", colleagueAt: time.Minute, replaying: true, waits: true},
 	} {
-		f, now := bareFront(), time.Now()
-		f.lastReady = now
-		f.solitude.note([]format.DeviceID{colleague}, now.Add(-c.colleagueAt))
+		var s Scheduler
+		s.Charge(Entry{Tickets: []format.DeviceID{colleague}}, start.Add(-c.colleagueAt))
 		if c.replaying {
-			f.recordLag(Lag{noLag}, now)
+			s.NoteReplayer(NoLag, start)
 		}
-		e := f.epochOf(importer, 256<<20, 256<<20)
-		e.Pinned = []format.DeviceID{importer}
-		f.chargeReplay(e, now)
-		limits := f.limitsOf(team.Policy.Devices[importer].User)
-		if waits := f.overRation(limits, replayBurst, now); waits != c.waits {
+		e := Entry{Saves: []Applied{{importer, importer, 256 << 20, 256 << 20}}, Tickets: []format.DeviceID{importer}, Took: time.Second}
+		s.Charge(e, start)
+		if waits := s.InDebt(Sender{User: importer}, start); waits != c.waits {
 			t.Errorf("beside %s, the importer waits: %v", c.name, waits)
 		}
-		e.Pinned = []format.DeviceID{colleague, importer}
-		f.chargeReplay(e, now)
-		if !f.overRation(limits, replayBurst, now) {
+		e.Tickets, e.Took = []format.DeviceID{colleague, importer}, 0
+		s.Charge(e, start)
+		if !s.InDebt(Sender{User: importer}, start) {
 			t.Errorf("beside %s, the importer goes on once a colleague has come", c.name)
 		}
 	}
