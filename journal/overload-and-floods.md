@@ -1,6 +1,6 @@
 # An overload's backlog stays in the devices, and a flood gets a window
 
-Date: 2027-01-08. Status: current. None of it has run on separate machines.
+Date: 2027-01-08. Status: current, but the window for floods is [replaced](one-fair-scheduler.md). None of it has run on separate machines.
 
 **The goodput here is that of calls with no short deadline.** With deadlines of 2 s it was zero, until [a later fix](bugs/overload-with-short-deadlines-confirms-no-save.md), whose entry has the present figures.
 

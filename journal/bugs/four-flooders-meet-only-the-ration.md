@@ -1,6 +1,6 @@
 # Four flooders met only the ration
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed. The fix held back honest build machines, and is [replaced](../one-fair-scheduler.md).
 
 **Found by** a review of the known issues. The others' operations took longer. No answer was wrong.
 
