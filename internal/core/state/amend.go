@@ -50,7 +50,7 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 		lastBy[amendments[i].Signer] = &amendments[i]
 	}
 	next, err := p.amend(amendments, func(before *Policy, a *format.Amendment) error {
-		isCovered := lastBy[a.Signer] != a && before.Charter != nil && a.Charter == nil // notes carry the others by themselves
+		isCovered := lastBy[a.Signer] != a && before.Charter != nil && a.Charter == nil // a recovery may rest on the signer of any other
 		if isCovered && before.Administers(a.Signer) {
 			return nil
 		}
