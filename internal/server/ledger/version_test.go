@@ -51,7 +51,7 @@ func TestOnlyANodeUpgradesAnOldLedger(t *testing.T) {
 		}
 		s.Options.Upgrade = true
 		s.Restart()
-		if version := s.Version(); version != 9 {
+		if version := s.Version(); version != 10 {
 			t.Errorf("it is still of version %d", version)
 		}
 	}
