@@ -10,6 +10,13 @@
 #   c/users        ada administers; bob has a pending update; carol is idle; eve is revoked; dan has only asked to join
 #   genesis; note, which is carol's; invitation; request and joining, which dan was shown
 #   sums, log      the SHA-256 of every file, and the versions of /plan
+#
+# From 2f4f95cf on, it also has a group, a quota, a build cache, a purged file, and:
+#
+#   c/users/gil    who has deferred changes in the log of a --writeback mount that was killed
+#   c/users/job    the folder of a job that has saved under the token
+#   token          unattended, for /out. reader is a countersigned, read-only one, and revoked has been revoked
+#   expiry         when those end, in seconds since 1970
 . "$(dirname "$0")/runbook.bash"
 archive=$(realpath "${2:?usage: $0 PATH-OF-forkguard ARCHIVE}")
 set -e
@@ -23,7 +30,7 @@ enrol() {
 found 0 1
 start 0 1
 ready 0 1
-for user in bob carol eve; do enrol $user; done
+for user in bob carol eve gil; do enrol $user; done
 
 ada mkdir /private
 ada mkdir /protected
@@ -32,6 +39,16 @@ ada rule set /protected --readers bob,carol --writers ada,bob --protected
 echo "under the first key" | as eve put - /private/old
 echo "release 1" | ada put - /protected/key
 echo first | ada put - /plan
+
+ada group add builders bob gil
+ada mkdir /out
+ada mkdir /deferred
+ada rule set /out --readers @builders --writers @builders
+ada quota set --bytes 1MB /out
+ada cache create /cache --writers @builders
+echo leaked | ada put - /leak
+ada rm /leak
+ada purge --yes /leak
 
 mount_as bob
 mkdir -p $T/bob/tree/{empty,deep/er}
@@ -58,6 +75,15 @@ echo third | ada put - /plan
 echo "under a later key" | as bob put - /private/new
 echo "release 2" | as bob put - /protected/key
 
+# A resume ends all tokens, so these come after it.
+echo $(($(date +%s) + 364 * 86400)) >$T/expiry
+KEYED=1
+as bob token create --ttl 365d --unattended --name frozen /out >$T/token
+as bob token create --ttl 365d --countersigned --read-only /out >$T/reader
+as gil token create --ttl 365d --unattended /out >$T/revoked
+as gil token revoke "$(as gil token list --user gil --json | grep -oP '"id": *"\K[^"]+')"
+echo built | FORKGUARD_TOKEN=$(cat $T/token) as job put - /out/result
+
 as carol cat /plan
 as carol note >$T/note
 ada invite >$T/invitation
@@ -69,7 +95,12 @@ ada log /plan >$T/log
 echo "after the backup" | ada put - /late
 catch_up 2 0 1
 as bob stat /late
+# The mount gets its lease once nobody else has written there for two seconds.
+mount_as gil --writeback
+for i in $(seq 10); do echo $i >$T/gil/deferred/warm && sleep .1; done
+sync $T/gil/deferred
 kill -STOP ${PID[0]} ${PID[1]} ${PID[2]}
+timeout 5 sh -c 'cd $0 && mkdir dir && echo one >dir/first && echo two >>log && mv dir/first dir/moved && rm warm' $T/gil/deferred
 as bob --timeout 2s mkdir /pending 2>$T/pending || true
 cat $T/pending
 grep -q 'may still' $T/pending
@@ -82,4 +113,4 @@ crash 1 || true
 stop 0 2
 
 rm -rf $C/users/*/cache
-XZ_OPT=--lzma2=dict=256MiB tar -cJSf "$archive" --owner=0 --group=0 -C $T n0 n1 n2 backup c/users genesis note invitation request joining sums log
+XZ_OPT=--lzma2=dict=256MiB tar -cJSf "$archive" --owner=0 --group=0 -C $T n0 n1 n2 backup c/users genesis note invitation request joining sums log token reader revoked expiry
