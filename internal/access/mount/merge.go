@@ -282,6 +282,7 @@ func (f *fileSystem) dropIfMisfit(ctx context.Context, n *node, newer *client.In
 	if fits, err := f.fitsOnto(ctx, n.draft, newer); fits || err != nil {
 		return err
 	}
+	f.keepCopy(n, errOvertakenDraft)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.Logger.Error("unsaved writes were dropped", "path", n.path(), "error", errOvertakenDraft)
@@ -300,7 +301,6 @@ func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*
 	case err != nil:
 		return nil, err
 	case undoesHolder:
-		f.keepCopy(n, errOvertakenDraft)
 		return nil, errOvertakenDraft
 	case n.isNew && d.nameless && d.positioned:
 		return nil, errOvertakenDraft

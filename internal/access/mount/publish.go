@@ -118,7 +118,7 @@ func (f *fileSystem) keepOrphan(n *node, cause error) {
 func (f *fileSystem) keepIfBystander(n *node) {
 	f.mu.Lock()
 	d := n.draft
-	isBystander := d != nil && slices.ContainsFunc(d.fences, (*fileLock).lost) && !d.locked && len(d.holders)+len(d.employers) == 0
+	isBystander := d != nil && !d.locked && len(d.holders)+len(d.employers) == 0
 	f.mu.Unlock()
 	if isBystander {
 		f.keepCopy(n, client.ErrLockLost)
