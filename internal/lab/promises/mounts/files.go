@@ -30,8 +30,12 @@ func withFile(path string, flags int, use func(fd int) error) error {
 	return cmp.Or(used, failure("close", syscall.Close(fd)))
 }
 
+// lastWritten is what this worker's last write has taken. A worker is a process with one goroutine.
+var lastWritten string
+
 func write(fd int, text string) error {
 	n, err := syscall.Write(fd, []byte(text))
+	lastWritten = text[:max(n, 0)]
 	if err == nil && n < len(text) {
 		err = errors.New("cut short")
 	}

@@ -5,11 +5,8 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
-	"time"
 )
 
 // A rule is one promise, with how often it was put to the test and what broke it.
@@ -71,87 +68,6 @@ func (j *judge) judgeProgress(c *crew, stuck []string) {
 	for _, m := range c.members {
 		r.check(!slices.Contains(stuck, m.name), "%s hangs, or keeps failing", m.name)
 	}
-}
-
-// judgeFailures demands that a live mount fail a call only where the documents say so.
-// The failures of commands are for their own workloads to judge.
-func (j *judge) judgeFailures(record []event) {
-	patience := j.rule("patience: a call fails only for a dead mount, a lost race, lock or lease")
-	bystanders := j.rule("patience: a call does not fail for another program's lost lock")
-	fenced := map[string][]moment{}
-	for _, m := range machines {
-		fenced[m.Name] = j.timesOfLostLocks(m)
-	}
-	for _, e := range record {
-		const slack = moment(20 * time.Millisecond) // The log's clock is another.
-		isDuring := func(at moment) bool { return e.Start-slack <= at && at <= e.End+slack }
-		lostLock := e.Errno == syscall.EIO && e.Granted != 0
-		lostLease := e.Errno == syscall.EIO && slices.ContainsFunc(j.kept[e.Machine], func(k keptChanges) bool { return k.at < e.End })
-		r := patience
-		if e.Errno == syscall.EIO && slices.ContainsFunc(fenced[e.Machine], isDuring) {
-			r = bystanders
-		}
-		r.check(e.Errno == 0 || e.mountDied() || lostRace(e) || lostLock || lostLease, "%v", e)
-	}
-}
-
-// timesOfLostLocks returns when a mount has logged that it has a lost lock, which fences all of its programs.
-func (j *judge) timesOfLostLocks(m machine) (times []moment) {
-	log, _ := os.ReadFile(j.log(m.Name + ".log"))
-	for line := range strings.Lines(string(log)) {
-		stamp, _, _ := strings.Cut(strings.TrimPrefix(line, "time="), " ")
-		at, err := time.Parse(time.RFC3339, stamp)
-		if err == nil && (strings.Contains(line, "the lock or lease was lost") || strings.Contains(line, "a lost lock is being released")) {
-			times = append(times, now()-moment(time.Since(at)))
-		}
-	}
-	return times
-}
-
-func lostRace(e event) bool {
-	return e.Op == "claim" && e.Errno == syscall.EEXIST || e.Op == "pass" && e.Errno == syscall.ENOENT
-}
-
-// keptChanges are what a mount has put in one folder of unsaved/.
-type keptChanges struct {
-	at     moment
-	copies map[string]string // by path: the file that has its contents, or ""
-}
-
-func readKept(home string) (all []keptChanges) {
-	lists, _ := filepath.Glob(filepath.Join(home, "unsaved", "*", "changes.txt"))
-	for _, list := range lists {
-		text, _ := os.ReadFile(list)
-		info, err := os.Stat(list)
-		if err != nil || strings.HasPrefix(string(text), "Writes to an open file") { // Those were not deferred, and excuse nothing.
-			continue
-		}
-		k := keptChanges{at: now() - moment(time.Since(info.ModTime())), copies: map[string]string{}}
-		for line := range strings.Lines(string(text)) {
-			fields := strings.Split(strings.TrimSuffix(line, "\n"), "\t")
-			for _, field := range fields[1:] {
-				if path, isPath := strings.CutPrefix(field, "/"); isPath {
-					k.copies[path] = ""
-				} else {
-					k.copies[fields[1][1:]] = filepath.Join(filepath.Dir(list), field)
-				}
-			}
-		}
-		all = append(all, k)
-	}
-	return all
-}
-
-// keptCopy reports whether the machine of an event has said, in unsaved/, that a change
-// to a path was not saved since then. It returns the copy of the file, if there is one.
-func (j *judge) keptCopy(e event, path string) (copy string, kept bool) {
-	const slack = moment(20 * time.Millisecond) // The times of files are coarse.
-	for _, k := range j.kept[e.Machine] {
-		if file, listed := k.copies[path]; listed && k.at+slack > e.Start {
-			return file, true
-		}
-	}
-	return "", false
 }
 
 func (j *judge) judgeWorkloads(chosen []workload, record []event) error {

@@ -66,7 +66,11 @@ func (w *worker) stopping() bool {
 // do records some calls as one event, which they may add to.
 func (w *worker) do(e event, calls func(e *event) error) event {
 	e.Workload, e.Worker, e.Machine, e.Start = w.Workload, w.Name, w.Machine.Name, now()
+	lastWritten = ""
 	e.conclude(calls(&e))
+	if strings.HasPrefix(e.Error, "close:") || strings.HasPrefix(e.Error, "fsync:") {
+		e.Unsaved = []byte(lastWritten)
+	}
 	if err := w.log.Encode(e); err != nil {
 		panic(err)
 	}

@@ -1,0 +1,69 @@
+//go:build linux
+
+package main
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// judgeFailures demands that a live mount fail a call only where the documents say so.
+// The failures of commands are for their own workloads to judge.
+func (j *judge) judgeFailures(record []event) {
+	patience := j.rule("patience: a call fails only for a dead mount, a lost race, lock or lease")
+	bystanders := j.rule("patience: a call that fails for another program's lost lock keeps its bytes")
+	rewrites := j.rule("patience: a rewrite that fails for another machine's keeps its bytes")
+	lostLocks := map[string][]moment{}
+	for _, m := range machines {
+		lostLocks[m.Name] = j.timesOfLostLocks(m)
+	}
+	files := groupBy(record, byPath)
+	for _, e := range record {
+		isDuring := func(at moment) bool { return e.Start-clockSlack <= at && at <= e.End+clockSlack }
+		lostLease := slices.ContainsFunc(j.kept[e.Machine], func(k keptChanges) bool { return k.at < e.End })
+		switch {
+		case e.Errno != syscall.EIO:
+			patience.check(e.Errno == 0 || e.mountDied() || lostRace(e), "%v", e)
+		case e.Granted != 0: // The lock was its own.
+			patience.judged++
+		case slices.ContainsFunc(lostLocks[e.Machine], isDuring):
+			bystanders.check(lostLease || j.keptBytes(e), "%v", e)
+		case e.Unsaved != nil && wasOvertaken(e, files[e.Path]):
+			rewrites.check(lostLease || j.keptBytes(e), "%v", e)
+		default:
+			patience.check(lostLease, "%v", e)
+		}
+	}
+}
+
+// wasOvertaken reports whether e rewrote a file while another machine did.
+func wasOvertaken(e event, sameFile []event) bool {
+	// What a killed mount has signed is sent by the next one, which may itself have to wait for the nodes.
+	const resentWithin = moment(15 * time.Second)
+	return e.Op == "write" && slices.ContainsFunc(sameFile, func(rival event) bool {
+		if rival.Op != "write" || rival.Machine == e.Machine || rival.Outcome == refused {
+			return false
+		}
+		return rival.Start < e.End && e.Start < min(rival.settled(), rival.End+resentWithin)
+	})
+}
+
+// timesOfLostLocks returns when a mount has logged that it has a lost lock, which fences all of its programs.
+func (j *judge) timesOfLostLocks(m machine) (times []moment) {
+	log, _ := os.ReadFile(j.log(m.Name + ".log"))
+	for line := range strings.Lines(string(log)) {
+		stamp, _, _ := strings.Cut(strings.TrimPrefix(line, "time="), " ")
+		at, err := time.Parse(time.RFC3339, stamp)
+		if err == nil && (strings.Contains(line, "the lock or lease was lost") || strings.Contains(line, "a lost lock is being released")) {
+			times = append(times, momentOf(at))
+		}
+	}
+	return times
+}
+
+func lostRace(e event) bool {
+	return e.Op == "claim" && e.Errno == syscall.EEXIST || e.Op == "pass" && e.Errno == syscall.ENOENT
+}
