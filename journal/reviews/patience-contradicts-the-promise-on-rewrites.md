@@ -1,6 +1,6 @@
 # The recorders' rule of patience contradicts the promise on rewrites
 
-Date: 2027-01-09. Status: current.
+Date: 2027-01-09. Status: the rule is replaced, as the last section says.
 
 Both recorders of mounts let a call fail only for a dead mount, a lost race for a name, its own lost lock, or a lost lease. They break no other rule. We changed neither of them.
 
@@ -52,3 +52,13 @@ What is left is to keep rewrites from overlapping, which can lose nothing. In 4f
 
 - The wait needs a limit, since a program may keep its output open for days, or wait for the other one, as in `rewrite-fails-for-a-strangers-lock`. A paused mount loses the lock, and `put` takes none. So the errors became rarer, and no run held.
 - Every rewrite costs two more updates. With seed 52103 the median write of a register, about half of which are rewrites, took 84 ms in place of 59.
+
+## The rule that replaced it
+
+Date: 2027-01-10.
+
+A call may now fail for another program's lock only if its mount logs the loss of a lock during that call. If a `close` or `fsync` fails so, the bytes must be in a copy in `unsaved/`.
+That alone did not hold: with seed 64101, 24 rewrites failed with no lost lock, for the reason above. So a rewrite is excused too, but only if the record has another machine's write to that file at the same time, and its bytes were kept.
+
+The demand for copies found two holes. None of those 24 had one. Nor had one of 195 bystanders, which had written before the lock was taken, and so was fenced only at its save.
+With both mended, seed 64102 had 337 bystanders and 18 overtaken rewrites in a minute, and no violation.

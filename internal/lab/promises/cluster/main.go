@@ -52,10 +52,6 @@ func main() {
 	only := flag.String("only", "", "use just these `scenarios` or attacks, separated by commas")
 	warm := flag.Duration("warm", 0, "have history become cold after this long, whatever the profile says")
 	keep := flag.Bool("keep", false, "keep the run's folder even if all is well")
-	// -safety keeps a busy machine from failing a run; no gain was measured. It is off because it misses stalls,
-	// and passes calls that the search gave up on: with the search's limit set to 1, it judged 4,081 of 45,451 and
-	// held. Give it in CI, and not to check the promises. See journal/reviews/checking-the-promises-after-the-fixes.md.
-	safety := flag.Bool("safety", false, "judge only the rules that a slow machine cannot break")
 	again := flag.String("judge", "", "run nothing, and judge the record in this `folder` again")
 	flag.Parse()
 
@@ -78,10 +74,6 @@ func main() {
 		fmt.Printf("%s on %d cores\n", machineLoad(), runtime.NumCPU())
 	}
 	report := judge(dir)
-	isUndecided := report.isBroken(ruleDecided)
-	if *safety {
-		report.keepOnly(safetyRules)
-	}
 	check(os.WriteFile(filepath.Join(dir, "report.txt"), []byte(report.text(1000)), 0o644))
 	fmt.Print(report.text(3))
 	switch {
@@ -91,9 +83,6 @@ func main() {
 	case !complete:
 		fmt.Printf("INCOMPLETE. The record, the logs and the disks are in %s\n", dir)
 		os.Exit(2)
-	case isUndecided:
-		fmt.Printf("UNDECIDED: some calls could not be judged. The record, the logs and the disks are in %s\n", dir)
-		os.Exit(3)
 	case *keep || *again != "":
 		fmt.Printf("HELD. The record is in %s\n", dir)
 	default:

@@ -54,12 +54,6 @@ const (
 	ruleOneExchange   = "one-exchange"
 )
 
-// safetyRules say that no answer was wrong, however long it took. A slow machine can break the others.
-var safetyRules = []string{
-	ruleLinearizable, ruleWhole, ruleOwnOrder, ruleOneOrder, rulePipeline, ruleNotSaved, ruleAtMostOnce,
-	ruleDurable, ruleLocks, ruleFencing, rulePast, ruleSecrecy, ruleNoAlarm,
-}
-
 type tally struct {
 	judged     int
 	violations []string
@@ -97,12 +91,6 @@ func (r *report) judge(rule string, held bool, format string, args ...any) {
 
 func (r *report) figure(format string, args ...any) {
 	r.figures = append(r.figures, r.context+fmt.Sprintf(format, args...))
-}
-
-// keepOnly drops the tallies of all other rules.
-func (r *report) keepOnly(rules []string) {
-	r.rules = slices.DeleteFunc(r.rules, func(rule string) bool { return !slices.Contains(rules, rule) })
-	maps.DeleteFunc(r.tallies, func(rule string, _ *tally) bool { return !slices.Contains(rules, rule) })
 }
 
 func (r *report) broken() bool { return slices.ContainsFunc(r.rules, r.isBroken) }

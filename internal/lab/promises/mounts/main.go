@@ -50,7 +50,6 @@ type options struct {
 	only    string
 	faults  string
 	keep    bool
-	safety  bool
 }
 
 func main() {
@@ -65,10 +64,6 @@ func main() {
 	flag.StringVar(&o.only, "only", "", "run just these workloads, with commas between")
 	flag.StringVar(&o.faults, "faults", "nodes,mounts", "what to break: nodes, mounts, both or none")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record and the logs even if all is well")
-	// -safety keeps a busy machine from failing a run; no gain was measured. It is off because it misses calls
-	// that fail or hang. Give it in CI, and not to check the promises. See "The short runs in CI" in
-	// journal/reviews/checking-the-promises-after-the-fixes.md.
-	flag.BoolVar(&o.safety, "safety", false, "judge only the workloads' own rules, and not whether calls failed or hung")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
@@ -121,16 +116,12 @@ func run(ctx context.Context, o options) (broken bool, err error) {
 	context.AfterFunc(judging, s.end)
 	j := newJudge(s, healed)
 	j.rule("cluster: comes back after each fault").check(healErr == nil, "%v", healErr)
-	if !o.safety {
-		j.judgeProgress(crew, stuck)
-		j.judgeFailures(record)
-	}
+	j.judgeProgress(crew, stuck)
+	j.judgeFailures(record)
 	if healErr == nil {
 		if err := j.judgeWorkloads(chosen, record); err != nil {
 			return false, err
 		}
-	}
-	if healErr == nil && !o.safety {
 		j.judgeDevices()
 	}
 	return j.report(filepath.Join(s.Dir, "violations.txt")), nil
