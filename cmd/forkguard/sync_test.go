@@ -58,3 +58,44 @@ func TestEveryListHasAFormInJSON(t *testing.T) {
 	}
 	s.prints("alice cluster lost --json", "")
 }
+
+func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --nodes 1; mkdir src; touch src/.env src/a.o src/keep.o "src/$(printf 'cafe\314\201')"
+		echo photo | alice put - /t/uploads/photo; alice put -r --exclude '*' src /t
+		printf '.env\n\n# built\n+ keep.o\n*.o\ncaf\303\251\nuploads/' >plain
+		sed 's/$/\r/' plain >crlf; tr '\n' '\r' <plain >cr; sed 's/^/  /; s/$/\xc2\xa0\t /' plain >spaces
+		{ printf '\357\273\277'; cat crlf; } >bom; cat bom bom | sed 's/\r\xef/\r\n\xef/' >joined; iconv -f UTF-8 -t UTF-16 crlf >utf16
+		iconv -f UTF-8 -t LATIN1 plain >latin1; iconv -f UTF-8 -t UTF-16LE plain >unmarked`)
+	const plan = "alice put -rn --delete src /t "
+	check := func(flags ...string) {
+		for _, flag := range flags {
+			s.prints(plan+flag, "create     keep.o\n")
+		}
+	}
+	for _, list := range []string{"plain", "crlf", "cr", "spaces", "bom", "joined", "utf16"} {
+		check("--exclude-from " + list)
+	}
+	for flags, reason := range map[string]string{
+		"--exclude-from latin1":                       "latin1, line 6: it is not text",
+		"--exclude-from unmarked":                     "unmarked, line 1: it is not text",
+		`--exclude "$(head -1 crlf)"`:                 "--exclude-from",
+		"--exclude --dry-run":                         "like a flag",
+		"--exclude src/.env":                          `as "/.env" would`,
+		"--exclude '*.o' --exclude-from plain":        "plain, line 4: bad pattern",
+		"--exclude a --exclude-from - <<</t/uploads/": "-, line 1: bad pattern",
+	} {
+		s.exits(2, "alice put -r --delete src /t "+flags+" 2>said")
+		if said := s.ok("cat said"); !strings.Contains(said, reason) {
+			t.Errorf("%s: it says %s", flags, said)
+		}
+	}
+	s.exits(1, "alice put -r --delete src /t --exclude-from missing")
+	s.exits(2, "alice get -r --delete /t src --exclude $PWD/src/.env")
+	s.prints("alice ls /t; ls -A src | wc -l", "uploads\n4\n")
+
+	// Another process holds the home, and runs the command.
+	s.background("exec forkguard --home c/users/alice listen 127.0.0.1:0 2>alice.log")
+	s.ok("until test -s alice.log; do sleep 0.05; done")
+	check("--exclude-from utf16", "--exclude-from <(head -4 plain) --exclude-from - < <(tail -3 plain)")
+}

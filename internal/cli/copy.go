@@ -21,6 +21,7 @@ func init() { register(groupFiles, newPut, newGet, newCat) }
 
 type putFlags struct {
 	recursive, exclusive bool
+	growing              bool
 	version              uint64
 	swap                 bool   // version was given
 	umask                uint32 // for a stream
@@ -40,7 +41,8 @@ sent. Each file appears whole or not at all. An entry that
 cannot be saved is named, the others are saved, and the exit code is 1.
 
 A file that changes while it is read is read again, and left out if it keeps
-changing. One that only grows, such as a log, is saved as far as it had got.
+changing. So is one that only grows, which may be an unfinished download, unless
+you give --growing.
 Private keys, devices' homes and nodes' folders are never saved. Nor is a mount of
 Forkguard below LOCAL.
 
@@ -53,7 +55,7 @@ less what a file that is redirected there lacks; where not everyone is a reader,
 		ValidArgsFunction: a.complete(localArg, remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			f.swap = cmd.Flags().Changed("if-version")
-			if err := f.sync.check(f.recursive && !a.isStream(args[0])); err != nil {
+			if err := f.sync.check(cmd.Context(), a, f.recursive && !a.isStream(args[0])); err != nil {
 				return err
 			}
 			if f.sync.Delete && remote(args[1]) == "/" && args[1][0] != '/' { // as when put is typed for get
@@ -70,6 +72,7 @@ less what a file that is redirected there lacks; where not everyone is a reader,
 	}
 	cmd.Flags().BoolVarP(&f.recursive, "recursive", "r", false, "save a directory and all below it")
 	cmd.Flags().BoolVar(&f.exclusive, "exclusive", false, "fail if PATH exists")
+	cmd.Flags().BoolVar(&f.growing, "growing", false, "save a file that is still growing, such as a log, as far as it has got")
 	cmd.Flags().Uint64Var(&f.version, "if-version", 0, "fail unless PATH has this `version`, as stat shows it")
 	cmd.Flags().Uint32Var(&f.umask, "umask", 0, "how a guest tells its host what streamUmask found")
 	cmd.Flags().MarkHidden("umask")
@@ -152,14 +155,18 @@ func (a *app) putLocal(cmd *cobra.Command, source, target string, f putFlags) er
 				return f.sync.finish(a, err)
 			}
 		}
+		options := transfer.Options{Observer: p, Growing: f.growing, Sync: f.sync.Sync}
 		if info.IsDir() {
-			return f.sync.finish(a, transfer.PutTree(ctx, c, local, remote(target), transfer.Options{Observer: p, Sync: f.sync.Sync}))
+			if err := f.sync.Exclude.CheckAgainst(ctx, c, local, remote(target), p); err != nil {
+				return f.sync.finish(a, err)
+			}
+			return f.sync.finish(a, transfer.PutTree(ctx, c, local, remote(target), options))
 		}
 		if namesDirectory(target) {
 			target += "/" + info.Name()
 		}
 		p.Found(info.Size())
-		content, version, err := transfer.UploadFile(ctx, c, local, remote(target), p)
+		content, version, err := transfer.UploadFile(ctx, c, local, remote(target), options)
 		if err != nil {
 			return err
 		}
@@ -223,7 +230,7 @@ Nor does get or put follow one that this device has fetched.` + syncHelp,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: a.complete(remoteArg, localArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := sync.check(recursive && !a.isStream(args[1])); err != nil {
+			if err := sync.check(cmd.Context(), a, recursive && !a.isStream(args[1])); err != nil {
 				return err
 			}
 			if a.isStream(args[1]) {
@@ -264,6 +271,9 @@ func (a *app) get(ctx context.Context, c *client.Client, arg, local string, recu
 	if recursive {
 		v, name, err := a.viewOf(ctx, c, arg)
 		if err != nil {
+			return err
+		}
+		if err := sync.Exclude.CheckAgainst(ctx, v, local, name, p); err != nil {
 			return err
 		}
 		return transfer.GetTree(ctx, c, v, name, local, options)

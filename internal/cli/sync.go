@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,12 +18,13 @@ const syncHelp = `
 
 --delete, --exclude, --update and --dry-run work on a directory as they do in
 "rsync -rlpt --checksum FROM/ TO": files are compared by their bytes, and what is
-excluded is not deleted. Deleting comes last, and not at all if any entry failed.`
+excluded is not deleted. Deleting comes last, and not at all if any entry failed.
+A pattern that is mistyped is refused before anything is changed.`
 
 // syncFlags are those that put -r and get -r share.
 type syncFlags struct {
 	transfer.Sync
-	patterns        []string
+	exclusions      exclusions
 	verbose, asJSON bool
 	log             *changeLog
 }
@@ -40,7 +42,7 @@ func (l *changeLog) add(c transfer.Change) {
 
 func (f *syncFlags) addTo(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.Delete, "delete", false, "remove from the target what the source lacks")
-	cmd.Flags().StringArrayVar(&f.patterns, "exclude", nil, "neither copy nor delete what matches this `pattern`; can be repeated")
+	f.exclusions.addTo(cmd)
 	cmd.Flags().BoolVarP(&f.Update, "update", "u", false, "keep files that are newer in the target")
 	cmd.Flags().BoolVarP(&f.DryRun, "dry-run", "n", false, "list the changes, and make none")
 	cmd.Flags().BoolVarP(&f.verbose, "verbose", "v", false, "list the changes that were made")
@@ -48,18 +50,16 @@ func (f *syncFlags) addTo(cmd *cobra.Command) {
 }
 
 // check completes the flags. namesTree says whether the command is one that can take them.
-func (f *syncFlags) check(namesTree bool) (err error) {
-	if f.Exclude, err = transfer.ParsePatterns(f.patterns); err != nil {
-		return usagef("--exclude: %v", err)
-	}
+func (f *syncFlags) check(ctx context.Context, a *app, namesTree bool) (err error) {
 	if f.DryRun || f.verbose || f.asJSON {
 		f.log = new(changeLog)
 		f.Report = f.log.add
 	}
-	if f.IsSet() && !namesTree {
-		return usagef("--delete, --exclude, --update, --dry-run, --verbose and --json need -r and a directory")
+	if (f.IsSet() || len(f.exclusions.flags) > 0) && !namesTree {
+		return usagef("--delete, --exclude, --exclude-from, --update, --dry-run, --verbose and --json need -r and a directory")
 	}
-	return nil
+	f.Exclude, err = f.exclusions.parse(ctx, a)
+	return err
 }
 
 type changeRow struct {
@@ -77,6 +77,7 @@ type syncReport struct {
 
 // finish lists the changes, even those of a transfer that has failed, and returns how it all ended.
 func (f *syncFlags) finish(a *app, result error) error {
+	result = f.exclusions.explain(result)
 	if f.log == nil {
 		return result
 	}

@@ -1,24 +1,34 @@
 package transfer
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // See journal/bugs/put-succeeds-with-half-a-download.md.
 func TestPutDoesNotSucceedWithHalfADownload(t *testing.T) {
-	openbug.Expect(t)
 	alice, src := inproc.Start(t, 1, "alice").Client("alice"), t.TempDir()
 	download := fixture.Must(os.Create(filepath.Join(src, "image")))
 	defer download.Close()
 	fixture.Must(download.Write(make([]byte, 4<<20)))
 	network := &meddler{act: func() { fixture.Must(download.WriteString("more")) }}
 	if PutTree(t.Context(), alice, src, "/d", Options{Observer: network}) == nil {
-		openbug.Shown(t, "put has succeeded, and only said %q", network.skipped)
+		t.Errorf("put has succeeded, and only said %q", network.skipped)
+	}
+	if len(network.skipped) != 1 || !strings.Contains(network.skipped[0], "--growing") {
+		t.Errorf("it says %q", network.skipped)
+	}
+	if _, err := alice.Stat(t.Context(), "/d/image"); !errors.Is(err, client.ErrNotExist) {
+		t.Error("half of it is saved:", err)
+	}
+	if _, _, err := UploadFile(t.Context(), alice, download.Name(), "/image", Options{Observer: network}); !errors.Is(err, ErrChanged) {
+		t.Error("the same file alone:", err)
 	}
 }

@@ -23,7 +23,7 @@ func TestALogIsSavedAsItOnceWasAndADatabaseThatGrowsIsNotTorn(t *testing.T) {
 	fixture.Must(f.WriteString(strings.Repeat(line, 200_000)))
 
 	appender := &meddler{act: grow}
-	must(t, PutTree(t.Context(), alice, src, "/d", Options{Observer: appender}))
+	must(t, PutTree(t.Context(), alice, src, "/d", Options{Observer: appender, Growing: true}))
 	saved, _, err := alice.ReadFile(t.Context(), "/d/log")
 	if err != nil || len(saved) < 200_000*len(line) || len(saved)%len(line) != 0 || !bytes.HasPrefix(fixture.Must(os.ReadFile(local)), saved) {
 		t.Fatalf("%d bytes are saved: %v", len(saved), err)
@@ -38,7 +38,7 @@ func TestALogIsSavedAsItOnceWasAndADatabaseThatGrowsIsNotTorn(t *testing.T) {
 		fixture.Must(f.WriteAt(fmt.Append(nil, commits), 4<<20)) // ahead of the reader
 		grow()
 	}}
-	if _, _, err := UploadFile(t.Context(), alice, local, "/database", database); !errors.Is(err, ErrChanged) {
+	if _, _, err := UploadFile(t.Context(), alice, local, "/database", Options{Observer: database, Growing: true}); !errors.Is(err, ErrChanged) {
 		t.Error("a file that is rewritten as it grows:", err)
 	}
 }

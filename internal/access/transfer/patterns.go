@@ -6,12 +6,20 @@ import (
 	"regexp"
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // Patterns choose entries as rsync's --exclude does. The first that matches decides.
+//
+// A pattern that matches nothing lets a secret be saved, or --delete remove what was meant to be kept. So unlike
+// rsync, we refuse one that is mistyped: by its text where that shows it (typos.go), and else by the trees (doubts.go).
 type Patterns []pattern
 
 type pattern struct {
+	index      int    // among the texts that were given
+	text       string // as it was given
+	glob       string // without "+ " or "- "
 	expression *regexp.Regexp
 	includes   bool
 	onlyDirs   bool
@@ -19,29 +27,56 @@ type pattern struct {
 	withDir    bool // it ends in "/***", which takes in the directory itself
 }
 
-// ParsePatterns takes them in the order of the command line.
+// A PatternError refuses a pattern.
+type PatternError struct {
+	Index  int // among the texts that ParsePatterns was given
+	Text   string
+	Reason error
+}
+
+func (e *PatternError) Error() string { return fmt.Sprintf("bad pattern %.200q: %v", e.Text, e.Reason) }
+
+func (p *pattern) refusal(reason error) error { return &PatternError{p.index, p.text, reason} }
+
+// Each entry is held against every pattern, so there are limits.
+const (
+	maxPatterns      = 10_000
+	maxPatternLength = 4096
+)
+
+// ParsePatterns takes them in the order of the command line. Its error is a *PatternError.
 func ParsePatterns(texts []string) (all Patterns, _ error) {
-	for _, text := range texts {
-		switch text {
-		case "":
-		case "!":
+	if len(texts) > maxPatterns {
+		return nil, &PatternError{maxPatterns, texts[maxPatterns], fmt.Errorf("there may be at most %d patterns", maxPatterns)}
+	}
+	for i, text := range texts {
+		if text == "!" {
 			all = nil
-		default:
-			p, err := parsePattern(text)
-			if err != nil { // rsync would match nothing, and so delete what was meant to be kept
-				return nil, fmt.Errorf("bad pattern %q: %w", text, err)
-			}
-			all = append(all, p)
+			continue
 		}
+		glob, includes := strings.CutPrefix(text, "+ ")
+		if !includes {
+			glob = strings.TrimPrefix(text, "- ")
+		}
+		if err := checkSpelling(glob); err != nil {
+			return nil, &PatternError{i, text, err}
+		}
+		p, err := compile(glob)
+		if err != nil {
+			return nil, &PatternError{i, text, err}
+		}
+		p.index, p.text, p.includes = i, text, includes
+		all = append(all, p)
+	}
+	if err := all.checkExceptions(); err != nil {
+		return nil, err
 	}
 	return all, nil
 }
 
-func parsePattern(text string) (p pattern, err error) {
-	text, p.includes = strings.CutPrefix(text, "+ ")
-	if !p.includes {
-		text = strings.TrimPrefix(text, "- ")
-	}
+func compile(glob string) (p pattern, err error) {
+	p.glob = glob
+	text := norm.NFC.String(glob)
 	text, p.onlyDirs = strings.CutSuffix(text, "/")
 	p.withDir = strings.HasSuffix(text, "***")
 	p.onlyName = !strings.Contains(text, "/") && !strings.Contains(text, "**")
@@ -115,8 +150,14 @@ func translateClass(token string) (string, error) {
 	if items == "" {
 		return "", errors.New(`a "[" is not closed; write "\[" for that character`)
 	}
+	if strings.ContainsFunc(items, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return "", errors.New("brackets match one byte, so they take only ASCII; write a pattern for each other character")
+	}
 	var isMember [256]bool
 	for _, item := range classItem.FindAllStringSubmatch(items, -1) {
+		if item[3] != "" && item[3] < item[2] {
+			return "", fmt.Errorf(`the range %s runs backwards; write "\-" for that character`, item[0])
+		}
 		holds := func(c string) bool { return c == item[2] || item[2] < c && c <= item[3] }
 		if item[1] != "" {
 			named, err := regexp.Compile("[" + item[1] + "]")
@@ -143,17 +184,42 @@ func (all Patterns) Match(relative string, isDir bool) bool {
 	if len(all) == 0 {
 		return false
 	}
-	whole := "/" + bytewise(relative)
-	for _, p := range all {
-		subject := whole
-		if p.onlyName {
-			subject = whole[strings.LastIndexByte(whole, '/'):]
-		} else if p.withDir && isDir {
-			subject += "/"
-		}
-		if (isDir || !p.onlyDirs) && p.expression.MatchString(subject) {
-			return !p.includes
+	p := all.first(newSubject(relative, isDir))
+	return p != nil && !p.includes
+}
+
+// first returns the pattern that decides, or nil.
+func (all Patterns) first(s subject) *pattern {
+	for i := range all {
+		if all[i].matches(s) {
+			return &all[i]
 		}
 	}
-	return false
+	return nil
+}
+
+// A subject is an entry as patterns see it. They are composed (NFC), and a name that looks the same may not be, as on a Mac.
+type subject struct {
+	path, composed string
+	isDir          bool
+}
+
+func newSubject(relative string, isDir bool) subject {
+	return subject{"/" + bytewise(relative), "/" + bytewise(norm.NFC.String(relative)), isDir}
+}
+
+func (p *pattern) matches(s subject) bool {
+	if p.onlyDirs && !s.isDir {
+		return false
+	}
+	return p.matchesPath(s.path, s.isDir) || s.composed != s.path && p.matchesPath(s.composed, s.isDir)
+}
+
+func (p *pattern) matchesPath(path string, isDir bool) bool {
+	if p.onlyName {
+		path = path[strings.LastIndexByte(path, '/'):]
+	} else if p.withDir && isDir {
+		path += "/"
+	}
+	return p.expression.MatchString(path)
 }

@@ -30,6 +30,7 @@ type putter struct {
 	queue      chan edit       // a directory's precedes its children's
 	refused    map[string]bool // the entries that could not be made; only save uses it
 	hasSaved   bool
+	growing    bool // see Options
 
 	// Adding an entry moves its directory's time, so directories get theirs last.
 	mu    sync.Mutex
@@ -74,7 +75,7 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, options 
 	bounds.savingAs(name)
 	p := &putter{
 		walk: newWalk(ctx, options.Observer), Sync: options.Sync, client: c, boundary: bounds, local: strings.TrimRight(local, "/"), top: name,
-		refused: map[string]bool{}, dirs: map[string]client.Change{}, stale: map[string]bool{},
+		refused: map[string]bool{}, dirs: map[string]client.Change{}, stale: map[string]bool{}, growing: options.Growing,
 	}
 	defer p.cancel()
 	if p.Delete && bounds.isInOutput() {
@@ -486,7 +487,7 @@ func (p *putter) putFile(local, name string, old *client.Info) error {
 		return p.send(local, name, old)
 	}
 	var same bool
-	info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, info fs.FileInfo) (err error) {
+	info, err := readVersion(local, syscall.O_NOFOLLOW, p.growing, p.observer, func(r io.Reader, info fs.FileInfo) (err error) {
 		same, err = p.unchanged(local, r, info, old)
 		return err
 	})
@@ -547,7 +548,7 @@ func (p *putter) upload(local, name string) (*client.Content, fs.FileInfo, error
 		return nil, nil, err
 	}
 	var content *client.Content
-	info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
+	info, err := readVersion(local, syscall.O_NOFOLLOW, p.growing, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
 		if !p.DryRun {
 			content, err = Upload(p.ctx, p.client, name, local, r, p.observer)
 		} else if holdsKey(p.client, readSmall(local)) {

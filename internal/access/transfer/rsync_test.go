@@ -75,9 +75,9 @@ func TestPatternsExcludeWhatRsyncDoes(t *testing.T) {
 	writeFiles(t, src, "b/a", "", "b/b", "")
 	all := describeTree(t, src)
 	cases := strings.Fields(`a a/ /a /a/ b/ a/b /a/b b/a/ *.o *.o/ /*.o * */ /*/ .* ? ?? a* a/* */c /*/c a/*/c ** **/c /**/c a/** a/**/c a**c **b/ b/** b/***
-		/a/*** a*** *** ./a a//b / [a-b] [!a] [^a-c]* []] [!]] [a-] [\]] [[:upper:]][[:digit:]] [[:punct:]] a[/]b a[!x]b a?b [b-a] \* \ \\ \\* \[ é ` +
+		/a/*** a*** *** [a-b] [!a] [^a-c]* []] [!]] [a-] [\]] [[:upper:]][[:digit:]] [[:punct:]] a[/]b a[!x]b a?b [*] [\\] [\\]* \[ é ` +
 		"\xff n?l")
-	lists := [][]string{{"s p"}, {"- c"}, {"+ a/c", "c"}, {"+ */", "+ *.o", "*"}, {"c", "!", "a"}, {""}}
+	lists := [][]string{{"s p"}, {"- c"}, {"+ a/c", "c"}, {"+ */", "+ *.o", "*"}, {"c", "!", "a"}}
 	for _, pattern := range cases {
 		lists = append(lists, []string{pattern})
 	}

@@ -98,7 +98,7 @@ func TestPutSavesOneWholeVersionOrNone(t *testing.T) {
 		t.Errorf("a file that never holds still: %v, %q", err, restless.skipped)
 	}
 	isSaved(saved)
-	if _, _, err := UploadFile(t.Context(), alice, local, "/single", restless); !errors.Is(err, ErrChanged) {
+	if _, _, err := UploadFile(t.Context(), alice, local, "/single", Options{Observer: restless}); !errors.Is(err, ErrChanged) {
 		t.Error("the same file alone:", err)
 	}
 }

@@ -36,6 +36,8 @@ type Options struct {
 	Home string
 	// Linking is told of each fetched symlink, which gets its name only if that succeeds.
 	Linking func(target string, link fs.FileInfo) error
+	// Growing lets put save the start of a file that is still growing. That suits a log, but may be half a download.
+	Growing bool
 
 	Sync
 }

@@ -57,12 +57,13 @@ func (b *keyBuffer) Write(p []byte) (int, error) {
 }
 
 // UploadFile stores one whole version of a local file, for the file at name, and describes that version.
-func UploadFile(ctx context.Context, c *client.Client, local, name string, o Observer) (*client.Content, fs.FileInfo, error) {
+func UploadFile(ctx context.Context, c *client.Client, local, name string, options Options) (*client.Content, fs.FileInfo, error) {
+	o := options.withDefaults().Observer
 	if err := onDisk(o, func() error { return CheckSource(local) }); err != nil {
 		return nil, nil, err
 	}
 	var content *client.Content
-	info, err := readVersion(local, 0, o, func(r io.Reader, _ fs.FileInfo) (err error) {
+	info, err := readVersion(local, 0, options.Growing, o, func(r io.Reader, _ fs.FileInfo) (err error) {
 		content, err = Upload(ctx, c, name, local, r, o)
 		return err
 	})
@@ -76,8 +77,9 @@ const (
 )
 
 // readVersion opens a regular file and gives it to use, again and again if that fails with ErrChanged.
-// The reader is one of [Steady]. A file that is longer at each opening is taken for a log, and last read as it was at one moment.
-func readVersion(local string, flag int, o Observer, use func(io.Reader, fs.FileInfo) error) (fs.FileInfo, error) {
+// The reader is one of [Steady]. A file that is longer at each opening may be a log or half a download.
+// If takesLogs, it is last read as it was at one moment.
+func readVersion(local string, flag int, takesLogs bool, o Observer, use func(io.Reader, fs.FileInfo) error) (fs.FileInfo, error) {
 	var info fs.FileInfo
 	grows := true
 	for reads := 1; ; reads++ {
@@ -93,20 +95,25 @@ func readVersion(local string, flag int, o Observer, use func(io.Reader, fs.File
 			o.Found(info.Size())
 			grows = grows && os.SameFile(earlier, info) && info.Size() > earlier.Size()
 		}
-		if reads == maxReads && grows {
+		if reads == maxReads && grows && takesLogs {
 			info, err = readLog(f, o, use)
 		} else {
 			err = use(steadySince(f, info), info)
 		}
 		onDisk(o, f.Close)
-		if !errors.Is(err, ErrChanged) || reads == maxReads {
+		switch {
+		case !errors.Is(err, ErrChanged):
+			return info, err
+		case reads == maxReads && grows && !takesLogs:
+			return info, fmt.Errorf("%w; it is still growing, and if it is a log, --growing saves what it holds so far", err)
+		case reads == maxReads:
 			return info, err
 		}
 		time.Sleep(rereadPause)
 	}
 }
 
-// readLog gives use a version of a file that is still growing, and says so, since it may be half a download.
+// readLog gives use a version of a file that is still growing, and says so.
 func readLog(f *os.File, o Observer, use func(io.Reader, fs.FileInfo) error) (fs.FileInfo, error) {
 	version, err := fromDisk(o, func() (*logVersion, error) { return readToEnd(f) })
 	if err != nil {
