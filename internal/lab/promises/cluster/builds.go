@@ -131,7 +131,7 @@ func (t *thread) useCoveredBoards() {
 
 // revokeBusyToken revokes a token whose job is saving all the time.
 func (c *conductor) revokeBusyToken() {
-	made := c.admin("token", "create", "--shared-keys", floodDir, path.Dir(lockFile))
+	made := c.admin("token", "create", "--unattended", "--shared-keys", floodDir, path.Dir(lockFile))
 	id, _, _ := strings.Cut(c.admin("token", "list").out, " ")
 	home, err := client.NewJob(c.home("leaver-"+id), made.out, "leaver")
 	if !c.demand(ruleAdmin, "token create", errors.Join(made.err(), err)) {
