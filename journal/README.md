@@ -3,32 +3,56 @@
 Why Forkguard is as it is. Each entry has a problem, what was tried, the figures and the wrong guesses. An entry
 describes the day on which it was written; [docs](../docs) describes the code as it is now.
 
+## The decisions that made today's design
+
+Read these first, in this order.
+
+| decision | entry |
+| --- | --- |
+| A device's replies form one chain, so many operations can be in flight | [replies-form-one-chain](replies-form-one-chain.md) |
+| Each result is pinned in the history, so that notes prove any fork | [pins](pins.md) |
+| Other users' devices replay each epoch and vouch for it | [choosing-vouchers](choosing-vouchers.md) |
+| Busy devices check vouchers at random | [spot-checks](spot-checks.md) |
+| In a protected directory, the writer signs the contents | [protected-directories](protected-directories.md) |
+| Root keys say which nodes and administrators count | [the-charter](the-charter.md) |
+| Devices report to listeners, so forks are found with nobody's help | [reporting-to-listeners](reporting-to-listeners.md) |
+| Build jobs work under tokens, and never enter the policy | [countersigning-jobs](countersigning-jobs.md) |
+| Leases and locks are part of the verified state | [leases-and-locks](leases-and-locks.md) |
+| Names are looked up by keyed tags, in one round trip | [names-and-keys](names-and-keys.md) |
+| Contents get random keys | [random-content-keys](random-content-keys.md) |
+| History expires by dates that users sign | [expiring-history](expiring-history.md) |
+| An alarm ends only when an administrator chooses a history | [leaving-a-history](leaving-a-history.md) |
+| Formats change together, and old epochs replay as they did | [one-plan-for-the-formats](one-plan-for-the-formats.md) |
+| Raft orders everything, with its log in plain files | [raft-log-store](raft-log-store.md) |
+| A restarted node does not trust its own disk | [rejoining-with-an-old-disk](rejoining-with-an-old-disk.md) |
+| One fair scheduler shares a node among users | [one-fair-scheduler](one-fair-scheduler.md) |
+| The tree's history is stored as layers | [layers-on-disk](layers-on-disk.md) |
+| Every node has the whole tree, mostly in pages on disk | [paging-the-tree](paging-the-tree.md) |
+| Old history moves into ordinary blocks | [history-in-three-copies](history-in-three-copies.md) |
+| A small file travels with its update | [small-files](small-files.md) |
+| Blocks have three copies, on few sets of nodes | [few-copysets](few-copysets.md) |
+| The kernel keeps no names for the mount | [a-plain-mount](a-plain-mount.md) |
+| The mount saves a file when it is closed | [saving-from-the-mount](saving-from-the-mount.md) |
+| A lost lock fences its whole mount | [fencing-the-whole-mount](fencing-the-whole-mount.md) |
+
+The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](reviews/README.md) have folders of their own.
+
 ## The protocol
 
-- [replies-form-one-chain](replies-form-one-chain.md): how many operations in flight stay on one history.
-- [quick-reads](quick-reads.md): reads that wait for no vouch.
-- [leases-and-locks](leases-and-locks.md): a clock in the verified state, and what differs from the design.
+- [quick-reads](quick-reads.md) (replaced): reads that wait for no vouch.
 - [caching-under-a-lease](caching-under-a-lease.md): a cache that is a Merkle tree, and when to ask for a lease.
-- [choosing-vouchers](choosing-vouchers.md): who vouches, and what happens when they fall behind.
 - [placing-amendments](placing-amendments.md): why revoked keys can no longer borrow honest vouches.
-- [spot-checks](spot-checks.md): finding out vouchers who collude, with no audit.
 - [metering](metering.md): bounding the work, memory and depth of one operation.
 - [rationing-the-history](rationing-the-history.md): limiting how far one user can leave replaying devices behind.
 - [a-replaying-device-under-overload](a-replaying-device-under-overload.md): what two whole campaigns found, and what still bounds such a device.
 - [sharing-a-node](sharing-a-node.md): why no user and no stranger can take all of a node.
 - [files-beside-a-path](files-beside-a-path.md): shorter proofs, by keeping files apart from subdirectories.
-- [protected-directories](protected-directories.md): a writer signs what such a directory holds.
 - [dating-a-link](dating-a-link.md): why servers cannot hide an update there and show it later.
-- [names-and-keys](names-and-keys.md): encrypting names and contents in few bytes.
-- [random-content-keys](random-content-keys.md): why equal files no longer look alike, and how unchanged blocks are still not sent.
 - [outdated-keys](outdated-keys.md): keeping a void update from those who could decrypt it.
-- [one-plan-for-the-formats](one-plan-for-the-formats.md): which design has which number, so that users upgrade once.
-- [pins](pins.md): every fork is proved, and no result waits for a seal.
 - [modelling-pins](modelling-pins.md): 42 rules, each shown to be needed.
 - [pins-at-the-nodes](pins-at-the-nodes.md): tickets, bases and the pace of epochs.
 - [pins-on-the-client](pins-on-the-client.md): what a result waits for, and what bounds a client's CPU.
 - [the-parts-of-a-device](the-parts-of-a-device.md): splitting one type by job.
-- [countersigning-jobs](countersigning-jobs.md): jobs have no pins; a person's `seen` proves their forks.
 - [telling-versions](telling-versions.md): a service that never changes.
 - [a-busy-node-declines](a-busy-node-declines.md): refusing one request, and keeping the session.
 - [building-tokens](building-tokens.md): slots, dates and keys for jobs that never enter the policy.
@@ -39,29 +63,23 @@ describes the day on which it was written; [docs](../docs) describes the code as
 ## Forks and the past
 
 - [finding-forks](finding-forks.md): how soon swapping notes shows a fork.
-- [the-charter](the-charter.md): root keys say whose heads count, in place of six lists in a note.
 - [holding-the-root-keys](holding-the-root-keys.md): where they live, how a signature travels, and resuming without a handover.
 - [forks-between-root-keys](forks-between-root-keys.md): three hidden forks, and what is left on an upgraded file system.
 - [a-head-on-its-authors-word](a-head-on-its-authors-word.md): a rule for upgraded file systems that was built and undone.
 - [when-a-key-was-stolen](when-a-key-was-stolen.md): why `revoke` no longer guesses.
 - [what-a-resume-replays](what-a-resume-replays.md): why a resume took minutes, and what it may skip.
-- [sealing-first](sealing-first.md): why a command reports nothing before its seal, and what that costs.
-- [leaving-a-history](leaving-a-history.md): going on after an alarm.
+- [sealing-first](sealing-first.md) (replaced): why a command reports nothing before its seal, and what that costs.
 - [a-thiefs-branch](a-thiefs-branch.md): resuming where a revoked administrator has been at work.
 - [saving-again](saving-again.md): repeating cut-off saves without destroying anybody's work.
 - [a-full-home](a-full-home.md): keeping an alarm, and going on, when a client's disk is full.
 - [proving-a-log](proving-a-log.md): showing that no version was left out.
-- [expiring-history](expiring-history.md): forgetting without trusting the servers' clocks.
 - [wrong-clocks](wrong-clocks.md): expiry that no single clock can hurry.
-- [a-note-carries-its-endorsements](a-note-carries-its-endorsements.md): proving nodes and root keys that a note's reader has not seen.
-- [reporting-to-listeners](reporting-to-listeners.md): looking for forks by default, with receipts and no floors.
+- [a-note-carries-its-endorsements](a-note-carries-its-endorsements.md) (replaced): proving nodes and root keys that a note's reader has not seen.
 - [purging](purging.md): erasing one file's contents from packs, the log and the bucket.
 
 ## Ordering
 
 - [ordering-latency](ordering-latency.md): the time from proposing an item to applying it.
-- [raft-log-store](raft-log-store.md): why the log is in plain files.
-- [rejoining-with-an-old-disk](rejoining-with-an-old-disk.md): when a restarted node may vote.
 - [naming-each-cluster](naming-each-cluster.md): a cluster id and one rebuild command, in place of guesses about histories.
 - [what-a-restarted-voter-cannot-know](what-a-restarted-voter-cannot-know.md): why three voters wait after a crash, and why a first node's old folder is believed.
 - [the-end-of-a-log](the-end-of-a-log.md): failed syncs, an idle log's last anchor, and a panic in Raft.
@@ -74,23 +92,18 @@ describes the day on which it was written; [docs](../docs) describes the code as
 ## Storage
 
 - [holding-the-tree](holding-the-tree.md): the tree in a node's memory.
-- [layers-on-disk](layers-on-disk.md): the tree and its history on a node's disk.
 - [fetching-states-and-runs](fetching-states-and-runs.md): catching up and repair without a second ledger, and how history in three copies would sit on that.
 - [counting-blocks](counting-blocks.md): why `node remove` counts every live block.
 - [the-outside-world](the-outside-world.md): name servers, S3 stores, failed syncs, memory limits and the key exchange.
 - [a-full-disk](a-full-disk.md): a disk that fills in mid-write.
 - [cutting-files](cutting-files.md): where files are cut into blocks.
-- [small-files](small-files.md): whether a small block travels with its update.
 - [blocks-on-disk](blocks-on-disk.md): pack files, not Pebble.
 - [moving-blocks](moving-blocks.md): hedged reads, and one upload.
 - [uploading-small-blocks](uploading-small-blocks.md): to S3 from one owner, not three.
 - [sweeping-blocks](sweeping-blocks.md): freeing garbage without losing a block.
 - [failure-zones](failure-zones.md): surviving the loss of a zone.
-- [few-copysets](few-copysets.md): why three lost disks seldom lose anything.
 - [scratch-directories](scratch-directories.md): freeing what a cache evicts.
 - [compaction-filled-a-full-disk](compaction-filled-a-full-disk.md): beginning no copy that does not fit.
-- [history-in-three-copies](history-in-three-copies.md): epochs and an undo log in blocks; old states with no replay.
-- [paging-the-tree](paging-the-tree.md): pages on disk, rather than subtrees on groups of nodes.
 
 ## Speed
 
@@ -115,16 +128,13 @@ describes the day on which it was written; [docs](../docs) describes the code as
 ## The mount and the commands
 
 - [one-read-per-call](one-read-per-call.md): fresh answers without a read for each name in a path.
-- [saving-from-the-mount](saving-from-the-mount.md): when a file is saved, and under which inode number.
 - [speeding-up-the-mount](speeding-up-the-mount.md): where its time goes.
 - [filling-one-directory](filling-one-directory.md): many threads, and the kernel's one lock.
 - [hard-links](hard-links.md): why every name holds a copy of the entry, and what that costs.
-- [a-plain-mount](a-plain-mount.md): which tricks went, which still pay, and why the kernel caches no names.
 - [measuring-the-mount](measuring-the-mount.md): what bounds it under leases, beside GlusterFS and MooseFS.
 - [two-machines-on-one-file](two-machines-on-one-file.md): appends, locks, and changes deferred under a lease.
 - [the-mount-knows-entries-by-id](the-mount-knows-entries-by-id.md): following a rename, and proving a removal.
 - [a-file-keeps-its-inode](a-file-keeps-its-inode.md): what `open` does about an old version, and sizes that the kernel ignores.
-- [fencing-the-whole-mount](fencing-the-whole-mount.md): reading nothing from other programs.
 - [a-late-truncation-yields](a-late-truncation-yields.md): a rewrite that meets a newer save.
 - [one-budget-for-all-drafts](one-budget-for-all-drafts.md): disk, descriptors and memory.
 - [a-log-for-deferred-changes](a-log-for-deferred-changes.md): what outlives a `--writeback` mount, and why `umount` cannot wait.
@@ -163,8 +173,3 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [load-checking-answers](load-checking-answers.md): checking millions of answers.
 - [lying-about-pins](lying-about-pins.md): the hostile servers and the simulator under pins.
 - [each-mount-test-has-a-process](each-mount-test-has-a-process.md): another test's child held descriptors; how CI was shortened.
-
-## Bugs and reviews
-
-- [bugs](bugs/README.md): how each bug showed, its cause and its fix.
-- [reviews](reviews/README.md): independent reviews, and checks against the promises.

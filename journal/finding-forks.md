@@ -1,5 +1,7 @@
 # How soon is a fork noticed?
 
+Status: swapping notes is still there, but by default devices [report to listeners](reporting-to-listeners.md).
+
 A fork shows only when two devices on different sides compare notes, and people will not remember to.
 Long-running clients therefore ask one peer, picked at random, about every 10 s.
 

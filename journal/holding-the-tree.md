@@ -1,5 +1,7 @@
 # How a node holds its tree
 
+Status: holds for what is in memory. The rest of the tree is now [in pages on disk](paging-the-tree.md).
+
 ## The problem
 
 With 12 million files a node's trie was 2.6 GB of Go objects, full of pointers. On a cluster at the peak the

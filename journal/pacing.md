@@ -1,5 +1,7 @@
 # How often to make an epoch
 
+Status: its figures are from before pins. [The pace of epochs](the-pace-of-epochs.md) has later ones.
+
 ## The problem
 
 Reads need epochs too, so a busy file system makes them as fast as it is allowed

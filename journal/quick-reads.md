@@ -1,5 +1,7 @@
 # Reads that wait for no vouch
 
+Status: replaced by [pins](pins.md).
+
 ## The problem
 
 At first every read was answered at a vouched head that held its ticket. So it

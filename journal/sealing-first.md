@@ -1,6 +1,6 @@
 # Sealing before anything is reported
 
-2027-01-05. Sealing first has since [become the default](bugs/a-fork-was-only-unproven.md).
+Date: 2027-01-05. Status: replaced by [pins](pins.md). Before that it had [become the default](bugs/a-fork-was-only-unproven.md).
 
 ## The problem
 

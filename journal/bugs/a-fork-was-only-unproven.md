@@ -1,6 +1,6 @@
 # One exchange of notes left a fork unproven
 
-Date: 2027-01-05. Status: current. Fixed, except for copies of a home.
+Date: 2027-01-05. Status: its fix is replaced by [pins](../pins.md). Fixed, except for copies of a home.
 
 ## How it showed
 
