@@ -2,9 +2,9 @@ package inproc
 
 import (
 	"context"
-	"net"
 	"path/filepath"
 
+	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/node"
 )
@@ -13,7 +13,7 @@ import (
 func (c *Cluster) StandIn(i int, handle func(*wire.Conn)) string {
 	key, err := node.ReadKey(filepath.Join(c.NodeDir(i), "key"))
 	c.must(err)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := loopback.Listen()
 	c.must(err)
 	context.AfterFunc(c.t.Context(), func() { l.Close() })
 	go wire.NewEndpoint(key, nil).Serve(c.t.Context(), l, []wire.Service{wire.Session}, handle)

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // Cuts says what one process cannot do.
@@ -75,7 +77,7 @@ func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if n.slow() {
 		time.Sleep(travelTime())
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	socket, err := dial.TCP(ctx, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"forkguard.dev/forkguard/internal/sys/bubble"
 )
 
 const (
@@ -58,7 +60,12 @@ type lookup struct {
 var system = &Dialer{LookUp: net.DefaultResolver.LookupNetIP}
 
 // TCP connects to host:port, through the process's one Dialer.
-func TCP(ctx context.Context, addr string) (net.Conn, error) { return system.TCP(ctx, addr) }
+func TCP(ctx context.Context, addr string) (net.Conn, error) {
+	if bubble.Inside() {
+		return bubble.Dial(ctx, addr)
+	}
+	return system.TCP(ctx, addr)
+}
 
 // TCP connects to host:port.
 func (d *Dialer) TCP(ctx context.Context, addr string) (net.Conn, error) {
