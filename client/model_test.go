@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // A model maps each path to a file's text, or to isDir.
@@ -139,9 +140,7 @@ func (m model) check(u user, dir string) {
 // share the deadline that begins with the test, so no other test takes its CPU.
 func TestAgainstAModel(t *testing.T) {
 	cluster, alice, _ := startAlone(t, 3)
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	r, m, names := rand.New(rand.NewPCG(seed, 0)), model{}, []string{"alice", "bob", "carol"}
+	r, m, names := seeded.Rand(t), model{}, []string{"alice", "bob", "carol"}
 	anyone := func() user { return as(t, cluster, names[r.IntN(3)]) }
 	steps := 1000
 	if testing.Short() {

@@ -13,11 +13,11 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 var (
-	pastSeeds     = flag.Uint64("past.seeds", 6, "how many histories TestThePastUnderRandomRules tries")
-	pastFirstSeed = flag.Uint64("past.first", 0, "the first of them")
+	pastSeeds = flag.Uint64("past.seeds", 6, "how many histories TestThePastUnderRandomRules tries")
 )
 
 type pastFile struct {
@@ -52,7 +52,7 @@ var pastDirs = []string{"/a", "/b", "/c"}
 
 func TestThePastUnderRandomRules(t *testing.T) {
 	t.Parallel()
-	for seed := *pastFirstSeed; seed < *pastFirstSeed+*pastSeeds; seed++ {
+	for seed := range seeded.Seeds(t, *pastSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var cluster *inproc.Cluster

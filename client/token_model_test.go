@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // Readers and keys change, and some of those calls are interrupted. After each, a
 // running job and a new one can read and write exactly where their token's maker can.
 func TestJobsDoWhatTheirMakerCanAcrossChangesOfKeys(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range seeded.Seeds(t, 3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { mixKeyChangesAndJobs(t, rand.New(rand.NewPCG(seed, 0))) })
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 var walkSeeds = flag.Uint64("walk-seeds", 20, "trees in the random test of walkers")
@@ -19,7 +20,7 @@ var walkSeeds = flag.Uint64("walk-seeds", 20, "trees in the random test of walke
 // A walker and a colleague change a leased tree at random. Even seeds have a partial lease, as the colleague has just written the tree.
 func TestAWalkerShowsEveryChangeUnderItsLease(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
-	for seed := range *walkSeeds {
+	for seed := range seeded.Seeds(t, *walkSeeds) {
 		cluster.CloseClient("bob") // After a recall it would go without leases for a while.
 		bob.Client = cluster.Client("bob")
 		w := walkedTree{Rand: rand.New(rand.NewPCG(seed, 0)), walker: bob, top: fmt.Sprint("/", seed)}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 var (
@@ -48,7 +49,7 @@ func TestAgainstLocalDirectory(t *testing.T) {
 		}
 	}
 	for mode, options := range variants {
-		for seed := range uint64(*seeds) {
+		for seed := range seeded.Seeds(t, uint64(*seeds)) {
 			t.Run(fmt.Sprint(mode, seed), func(t *testing.T) {
 				name := fmt.Sprint(mode, seed)
 				sides := []*side{

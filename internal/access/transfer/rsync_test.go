@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 var rsyncCases = flag.Int("rsync-cases", 32, "random pairs of trees to compare with rsync")
@@ -167,7 +168,7 @@ func TestBothDirectionsEndAsRsyncDoes(t *testing.T) {
 	t.Parallel()
 	c := inproc.Start(t, 1, "alice").Client("alice")
 	exclusions := [][]string{nil, {"*.o"}, {"/a", "b/d"}, {"a/**/b"}}
-	for seed := range uint64(*rsyncCases) {
+	for seed := range seeded.Seeds(t, uint64(*rsyncCases)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			texts := exclusions[seed/4%4]

@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // An inode is what names share in a file system of the usual kind.
@@ -128,7 +129,7 @@ func TestHardLinksAgreeWithInodes(t *testing.T) {
 		format.HardLink, format.HardLink, format.HardLink, format.HardLink, format.Rename, format.Rename, format.Rename,
 	}
 	linked := 0
-	for seed := range uint64(100) {
+	for seed := range seeded.Seeds(t, 100) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		w, model := newWorld(t), inodes{}
 		w.expect(format.OK, w.update(2, mkdir("other")))

@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 const cutoff = 100
@@ -96,7 +97,7 @@ func (w *world) promised(q *format.Query, cutoff int64, wasCovered bool) (string
 func TestNothingThatAPartialLeaseCoversEverChanges(t *testing.T) {
 	paths := []string{"a", "out", "a/x", "a/y", "a/x/x", "a/x/y", "a/y/x", "a/y/y", "a/x/x/x", "out/x"}
 	passed := 0
-	for seed := range uint64(150) {
+	for seed := range seeded.Seeds(t, 150) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		w := newPartialWorld(t)
 		w.expect(format.OK, w.updateAt(cutoff, fx.Do(format.MakeDir, "a")))
@@ -132,7 +133,7 @@ func TestNothingThatAPartialLeaseCoversEverChanges(t *testing.T) {
 func TestEveryPartialLeaseInTheWayCanBeRecalled(t *testing.T) {
 	paths := []string{"out", "a/x", "a/y", "a/x/x", "a/x/y", "a/y/x", "out/x"}
 	refused := 0
-	for seed := range uint64(100) {
+	for seed := range seeded.Seeds(t, 100) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		w := newPartialWorld(t)
 		w.expect(format.OK, w.updateAt(cutoff, fx.Do(format.MakeDir, "a")))

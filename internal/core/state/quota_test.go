@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // An amount is a usage or a limit.
@@ -105,7 +106,7 @@ func randomQuotaChange(r *rand.Rand) format.Change {
 
 func TestCountersAgreeWithTheTreeAndStayWithinTheirLimits(t *testing.T) {
 	outcomes := map[format.Status]int{}
-	for seed := range uint64(12) {
+	for seed := range seeded.Seeds(t, 12) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		w := newQuotaWorld(t)
 		w.expect(format.OK, w.update(1, mkdir("q"), mkdir("q/inner"), fx.Write("q/a", 10)))

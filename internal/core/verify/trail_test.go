@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // pad adds empty epochs.
@@ -44,7 +45,7 @@ func twoJobs(t *testing.T) (s scene, honest, forked *verify.Client) {
 }
 
 func TestATrailJudgesAJobsNoteHoweverItsReaderWentOn(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range seeded.Seeds(t, 20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s, honest, forked := twoJobs(t)
 		reader := jobTeam.Client(alice)

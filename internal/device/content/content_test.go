@@ -12,6 +12,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 type store struct {
@@ -75,6 +76,7 @@ func (s *store) write(t testing.TB, base Base, fanout int, data []byte) Ref {
 }
 
 func TestRoundTrip(t *testing.T) {
+	dice := seeded.Rand(t)
 	all, tallest := noise(13<<20), uint8(0)
 	for _, size := range []int{0, 1, Small, Small + 1, minLeaf, minLeaf + 1, 2 << 20, 4 << 20, 6 << 20, 9 << 20, len(all)} {
 		for _, fanout := range []int{2, 3, fanout} {
@@ -89,7 +91,7 @@ func TestRoundTrip(t *testing.T) {
 			var readers sync.WaitGroup
 			for range 8 {
 				readers.Go(func() {
-					off, p := rand.IntN(size+2), make([]byte, 1+rand.IntN(2<<20))
+					off, p := dice.IntN(size+2), make([]byte, 1+dice.IntN(2<<20))
 					want := data[min(off, size):min(off+len(p), size)]
 					n, err := r.ReadAt(t.Context(), p, uint64(off))
 					if !bytes.Equal(p[:n], want) || (err != nil) != (n < len(p)) || err != nil && err != io.EOF {

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/load/loadtest"
 	"forkguard.dev/forkguard/internal/lab/load/report"
 	"forkguard.dev/forkguard/internal/lab/load/team"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/lab/trace"
 )
 
@@ -33,7 +34,7 @@ func keeper(t *testing.T, m *memory) func(trace.Source) (*report.Report, error) 
 
 func TestRunsGoOnFromAKeptTree(t *testing.T) {
 	run := keeper(t, newMemory(""))
-	for seed := range uint64(20) {
+	for seed := range seeded.Seeds(t, 20) {
 		r, err := run(loadtest.Races{Seed: seed, Lines: 500, Gap: 20 * time.Microsecond})
 		if err != nil {
 			t.Fatal(err)

@@ -21,6 +21,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/load/report"
 	"forkguard.dev/forkguard/internal/lab/load/target"
 	"forkguard.dev/forkguard/internal/lab/load/team"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/lab/trace"
 )
 
@@ -60,7 +61,7 @@ func written(t *testing.T, tree, ops string) trace.Folder {
 }
 
 func TestRightAnswersAreNeverCalledWrong(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range seeded.Seeds(t, 8) {
 		m := newMemory("")
 		m.delay = time.Duration(seed) * 300 * time.Microsecond
 		r := runOn(t, loadtest.Races{Seed: seed, Lines: 5000, Gap: 20 * time.Microsecond}, options(m))
@@ -73,7 +74,7 @@ func TestRightAnswersAreNeverCalledWrong(t *testing.T) {
 
 func TestUnknownOutcomesAreFailuresButExplainAnswers(t *testing.T) {
 	for _, bug := range []string{"silent before", "silent after", "silent and late"} {
-		for seed := range uint64(5) {
+		for seed := range seeded.Seeds(t, 5) {
 			m := newMemory(bug)
 			m.delay, m.every = time.Millisecond, 150
 			r := runOn(t, loadtest.Races{Seed: seed, Lines: 2000, Gap: 20 * time.Microsecond}, options(m))

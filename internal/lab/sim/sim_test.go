@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 var (
@@ -74,7 +76,7 @@ func TestOneSeedIsOneRun(t *testing.T) {
 		s.Run()
 		return b.String()
 	}
-	for seed := range uint64(10) {
+	for seed := range seeded.Seeds(t, 10) {
 		if once := transcript(schedule(seed)); transcript(schedule(seed)) != once {
 			t.Errorf("seed %d has two transcripts", seed)
 		}
@@ -82,7 +84,7 @@ func TestOneSeedIsOneRun(t *testing.T) {
 }
 
 func TestOracleCatchesTwoColluders(t *testing.T) {
-	for seed := range uint64(500) {
+	for seed := range seeded.Seeds(t, 500) {
 		if _, err := (Schedule{Seed: seed, Hostile: true, Oscar: true}).Run(); err != nil {
 			if !strings.Contains(err.Error(), "forged or merged") {
 				t.Fatal(err)

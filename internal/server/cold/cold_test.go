@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // A store is only written while nothing reads it.
@@ -150,7 +151,7 @@ func (m *model) check(t *testing.T, size uint64) {
 }
 
 func TestEveryRetainedStateSurvivesMergesAndSweeps(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range seeded.Seeds(t, 3) {
 		m := &model{blocks: store{}, rand: rand.New(rand.NewPCG(seed, 0)), states: []map[Key]string{{}, {}}, Retained: Retained{Horizon: 1}}
 		m.Source = m.blocks.read
 		for range 6 {

@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
@@ -143,7 +144,7 @@ func seeds(t *testing.T, count uint64, test func(*wanderer)) {
 	if testing.Short() {
 		count = 2
 	}
-	for seed := range count {
+	for seed := range seeded.Seeds(t, count) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			test(newWanderer(t, seed))

@@ -7,12 +7,13 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 // Backups and sweeps go by this list. With a file too few they lose it, and with one too many they wait for blocks that are gone.
 func TestTheServedContentsAreTheFilesOfTheServedStates(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range seeded.Seeds(t, 6) {
 		if seed > 0 && testing.Short() {
 			break
 		}

@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
@@ -15,7 +16,7 @@ import (
 // and emptied. Each kept state must read the same from disk, and exactly its
 // blocks and those of later ones must be live.
 func TestLargeDirectoriesKeepTheirPast(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range seeded.Seeds(t, 3) {
 		if seed > 0 && testing.Short() {
 			break
 		}
@@ -67,12 +68,13 @@ func TestLargeDirectoriesKeepTheirPast(t *testing.T) {
 // Without full layers, nothing of a directory that is rewritten could expire. A
 // restart must not make the ledger forget that one is due.
 func TestARewrittenDirectoryDoesNotGrow(t *testing.T) {
+	dice := seeded.Rand(t)
 	a := newAging(t)
 	var sizes [2]byteCount
 	for round := range sizes {
 		for range 20 {
 			var changes []format.Change
-			for _, i := range rand.Perm(200)[:100] {
+			for _, i := range dice.Perm(200)[:100] {
 				changes = append(changes, a.write(fmt.Sprint(i)))
 			}
 			a.save(fx.Update(a.client.Policy, changes...), 0)

@@ -20,6 +20,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
@@ -118,7 +119,7 @@ func (s *story) review(r *rand.Rand) {
 }
 
 func TestEveryOldStateSurvivesRestarts(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range seeded.Seeds(t, 12) {
 		if testing.Short() && seed > 1 {
 			break
 		}
@@ -216,6 +217,7 @@ func TestLongHistory(t *testing.T) {
 }
 
 func TestReadersAndCheckpointsRunBesideApply(t *testing.T) {
+	dice := seeded.Rand(t)
 	s := newStory(t)
 	l, done := s.Ledger, make(chan struct{})
 	var readers sync.WaitGroup
@@ -224,7 +226,7 @@ func TestReadersAndCheckpointsRunBesideApply(t *testing.T) {
 		func() error { _, err := l.Replays(1, l.Tip().Size()); return err },
 		func() error {
 			size := l.Tip().Size()
-			_, err := ledger.Archive{Ledger: l}.OldState(1+rand.N(size), size, []format.Query{{Kind: format.List, Limit: 50}})
+			_, err := ledger.Archive{Ledger: l}.OldState(1+dice.Uint64N(size), size, []format.Query{{Kind: format.List, Limit: 50}})
 			return err
 		},
 	} {

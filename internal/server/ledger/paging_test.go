@@ -16,6 +16,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
@@ -60,7 +61,7 @@ func TestAStartReadsOnlyWhatHasChangedSinceTheLastFlush(t *testing.T) {
 
 // The client checks every epoch, and every start is checked against its header. None may give up the pages.
 func TestAPagedTreeStaysWholeThroughFlushesAndRestarts(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range seeded.Seeds(t, 3) {
 		a, r := newPaged(t, nothing), rand.New(rand.NewPCG(seed, 3))
 		var warnings bytes.Buffer
 		a.Options.Logger = slog.New(slog.NewTextHandler(&warnings, nil))

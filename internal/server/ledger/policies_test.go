@@ -1,19 +1,20 @@
 package ledger_test
 
 import (
-	"math/rand/v2"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // An audit asks for the policy of every checkpoint, so each may be made only once.
 func TestOldPoliciesAreRightAndNotMadeAgain(t *testing.T) {
+	dice := seeded.Rand(t)
 	a := newAging(t)
 	for range 70 {
 		a.save(format.Structure{Op: format.OpAmend, Amendment: a.team.Amendment(a.client.Policy, 0, format.Edits{})}, 0)
-		for _, number := range rand.Perm(int(a.Size())) {
+		for _, number := range dice.Perm(int(a.Size())) {
 			h := fx.Must(a.Header(uint64(number)))
 			p := fx.Must(a.Policy(&h))
 			if p.Hash != h.Policy {

@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
@@ -110,7 +111,7 @@ func (a *aging) randomChange(r *rand.Rand) format.Change {
 }
 
 func TestPruningKeepsWhatIsRetained(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range seeded.Seeds(t, 12) {
 		if seed > 1 && testing.Short() {
 			break
 		}

@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -133,7 +134,7 @@ func (c *cluster) setState(n *testNode, state format.NodeState) {
 // was applied anywhere is lost. The seed fixes the faults but not their timing.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range *faultRuns {
+	for seed := range seeded.Seeds(t, uint64(*faultRuns)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			weather(t, seed, []int{7, 5, 4}[seed%3], relayFrom)
@@ -141,9 +142,9 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-func weather(t *testing.T, seed, size, relayFrom int) {
+func weather(t *testing.T, seed uint64, size, relayFrom int) {
 	c := newCluster(t, size, Config{Keep: 32 << 10, ReplaceAfter: time.Second, Pace: time.Millisecond, relayFrom: relayFrom})
-	s := &storm{cluster: c, rand: rand.New(rand.NewPCG(uint64(seed), 0)), images: map[*testNode]image{}}
+	s := &storm{cluster: c, rand: rand.New(rand.NewPCG(seed, 0)), images: map[*testNode]image{}}
 	stop := c.load()
 	for range *faultCount {
 		t.Log(time.Now().Format("15:04:05.000"), s.strike())

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // relayOf waits until the leader sends the only learner no entries, and returns who does.
@@ -76,7 +77,7 @@ func TestALearnerLeavesARelayThatLags(t *testing.T) {
 
 func TestRandomFaultsWithRelays(t *testing.T) {
 	t.Parallel()
-	for seed := range *faultRuns {
+	for seed := range seeded.Seeds(t, uint64(*faultRuns)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			weather(t, seed, 9, 1)

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // stop shuts a node down in good order.
@@ -96,11 +98,11 @@ func TestEachThingThatEndsAFarewell(t *testing.T) {
 // TestRandomFaults for three voters, with stops in good order among the faults.
 func TestRandomFarewells(t *testing.T) {
 	t.Parallel()
-	for seed := range *faultRuns {
+	for seed := range seeded.Seeds(t, uint64(*faultRuns)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 3, Config{Keep: 32 << 10, Pace: time.Millisecond})
-			s := &storm{cluster: c, rand: rand.New(rand.NewPCG(uint64(seed), 1)), images: map[*testNode]image{}}
+			s := &storm{cluster: c, rand: rand.New(rand.NewPCG(seed, 1)), images: map[*testNode]image{}}
 			stop := c.load()
 			for range *faultCount {
 				if n := s.victim(); s.rand.IntN(2) == 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // A service manager starts the survivor as always, before the operator has named the lost nodes.
@@ -127,7 +128,7 @@ func (s *simulation) offerAnotherHistory(beyond uint64, prepare func(learner *si
 
 // The voters ask the learner before it has heard from them.
 func TestALeaderThatKnowsNothingOfItsLostStateTakesNoneFromAnotherHistory(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range seeded.Seeds(t, 2) {
 		taken := false
 		o := simulateScript(seed, func(s *simulation) {
 			taken = s.offerAnotherHistory(100, func(learner *simNode) { s.stall(learner, s.nodes, serviceFeed) })
@@ -140,7 +141,7 @@ func TestALeaderThatKnowsNothingOfItsLostStateTakesNoneFromAnotherHistory(t *tes
 
 // The learner's state ends within the leader's log, and the leader has no state to compare it with.
 func TestALeaderWithNoStateTakesNoneFromAnotherHistoryThatFitsItsLog(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range seeded.Seeds(t, 5) {
 		taken := false
 		o := simulateScript(seed, func(s *simulation) { taken = s.offerAnotherHistory(0, func(*simNode) {}) })
 		if taken || o.kind != "" {

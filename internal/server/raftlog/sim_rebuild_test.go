@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // beginWithALearner founds five voters and a learner. It returns the leader, the other voters and the learner.
@@ -38,7 +39,7 @@ func (s *simulation) mustSave(n *simNode) {
 
 func simulateSeeds(t *testing.T, count uint64, script func(*simulation)) {
 	skipIfShort(t)
-	for seed := range count {
+	for seed := range seeded.Seeds(t, count) {
 		if o := simulateScript(seed, script); o.kind != "" {
 			t.Errorf("seed %d: %s", seed, o.failure)
 		}

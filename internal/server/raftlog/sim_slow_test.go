@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // A starved processor looks the same as a slow network: small messages pass, and large ones take seconds.
@@ -28,7 +29,7 @@ func TestANodeCatchesUpOverASlowConnection(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(3) {
+			for seed := range seeded.Seeds(t, 3) {
 				if o := simulateScript(seed, script); o.kind != "" {
 					t.Errorf("seed %d: %s", seed, o.failure)
 				}

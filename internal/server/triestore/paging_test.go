@@ -17,6 +17,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 func unpaced(func() error) error { return nil }
@@ -69,6 +70,7 @@ func flushed(t *testing.T, disk vfs.FS) (*Store, pair) {
 }
 
 func TestFlushesRunBesideTheWriterAndReaders(t *testing.T) {
+	dice := seeded.Rand(t)
 	f, p := flushed(t, vfs.NewMem())
 	var (
 		recent  [128]atomic.Pointer[pair]
@@ -78,7 +80,7 @@ func TestFlushesRunBesideTheWriterAndReaders(t *testing.T) {
 	for range 2 {
 		running.Go(func() {
 			for !done.Load() {
-				if p := recent[rand.IntN(len(recent))].Load(); p != nil {
+				if p := recent[dice.IntN(len(recent))].Load(); p != nil {
 					if err := p.check(); err != nil && !errors.Is(err, ErrGone) {
 						t.Error(err)
 					}
@@ -178,8 +180,9 @@ func readAll(t *testing.T, disk vfs.FS) []byte {
 }
 
 func TestADamagedPageIsAnErrorAndEndsTheImage(t *testing.T) {
+	dice := seeded.Rand(t)
 	damages := map[string]func(block, other []byte){
-		"a flipped bit":     func(block, _ []byte) { block[rand.IntN(min(pageLength(block), blockBytes))] ^= 1 << rand.IntN(8) },
+		"a flipped bit":     func(block, _ []byte) { block[dice.IntN(min(pageLength(block), blockBytes))] ^= 1 << dice.IntN(8) },
 		"zeros":             func(block, _ []byte) { clear(block) },
 		"a misplaced write": func(block, other []byte) { copy(block, other) },
 		"a lost write, over a page with the same salt": func(block, _ []byte) {

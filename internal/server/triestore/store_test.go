@@ -12,6 +12,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // The twin of a version is the same trie in plain nodes, which nothing frees.
@@ -202,6 +203,7 @@ func TestALeaseKeepsAVersionAndAClosedOneIsGone(t *testing.T) {
 }
 
 func TestReadersRaceWithReuse(t *testing.T) {
+	dice := seeded.Rand(t)
 	f, p := start()
 	var (
 		recent  [128]atomic.Pointer[pair]
@@ -211,7 +213,7 @@ func TestReadersRaceWithReuse(t *testing.T) {
 	for range 3 {
 		readers.Go(func() {
 			for !done.Load() {
-				if p := recent[rand.IntN(len(recent))].Load(); p != nil {
+				if p := recent[dice.IntN(len(recent))].Load(); p != nil {
 					var w merkle.Walk
 					if w.Record(); !p.whole(&w) && !errors.Is(w.Err(), ErrGone) {
 						t.Error("a reader saw neither its version nor an error")
