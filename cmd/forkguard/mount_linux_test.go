@@ -11,6 +11,7 @@ import (
 
 func TestCommandsBesideAMount(t *testing.T) {
 	s := newShell(t)
+	skip.Slow(t)
 	if os.Geteuid() != 0 || syscall.Access("/dev/fuse", syscall.O_RDWR) != nil {
 		skip.Loudly(t, "commands beside a mount", "that takes root and /dev/fuse")
 	}
@@ -39,6 +40,7 @@ func TestCommandsBesideAMount(t *testing.T) {
 
 func TestRootsMountIsPrivateUnlessAskedOtherwise(t *testing.T) {
 	s := newShell(t)
+	skip.Slow(t)
 	if os.Geteuid() != 0 || syscall.Access("/dev/fuse", syscall.O_RDWR) != nil {
 		skip.Loudly(t, "another user at root's mount", "that takes root and /dev/fuse")
 	}

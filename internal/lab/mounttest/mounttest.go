@@ -63,9 +63,10 @@ func CannotRun(t *testing.T, why any) {
 	skip.Loudly(t, "the mount", why)
 }
 
-// NeedFUSE ends a test, as CannotRun does, unless this user can mount.
+// NeedFUSE puts a test in the slow tier. There it ends it, as CannotRun does, unless this user can mount.
 func NeedFUSE(t *testing.T) {
 	t.Helper()
+	skip.Slow(t)
 	if err := whyNoFUSE(); err != nil {
 		CannotRun(t, fmt.Sprint("FUSE is not usable: ", err))
 	}

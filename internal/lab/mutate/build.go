@@ -37,7 +37,7 @@ func build(work string) ([]mutant, error) {
 	if err := writeOverlay(work, overlay); err != nil {
 		return nil, err
 	}
-	args := []string{"test", "-c", "-vet=off", "-o", work + "/"}
+	args := []string{"test", "-c", "-tags=slow", "-vet=off", "-o", work + "/"}
 	for _, dir := range tested {
 		args = append(args, "./"+dir)
 	}
