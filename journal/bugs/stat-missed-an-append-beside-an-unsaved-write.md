@@ -1,6 +1,6 @@
 # A stat missed another machine's append beside an unsaved write
 
-Date: 2027-01-09. Status: open. An attempt failed, and was undone.
+Date: 2027-01-09. Status: replaced by [a later decision](../an-open-shows-every-save-or-fails.md). An attempt failed, and was undone.
 
 **Found by** a review of the open bugs. While a program had an unsaved write at a file's end, `stat` on its mount left out what others had appended since.
 

@@ -1,6 +1,6 @@
 # An unsaved rewrite hid another machine's saves
 
-Date: 2027-01-09. Status: open. Two attempts failed, and were undone.
+Date: 2027-01-09. Status: replaced by [an open that fails](../an-open-shows-every-save-or-fails.md). Two attempts failed, and were undone.
 
 **How it showed.** It was left over from [an unsaved truncation](unsaved-truncation-hides-anothers-saves.md). While a program had unsaved bytes in a file, new opens on its mount missed what others had saved since, for however long.
 A review rejected the argument that one set of pages allows no fix: a new opener can have another inode.

@@ -73,6 +73,13 @@ func (n *node) noteAsker(found *finding) {
 	n.askers = append(n.askers, a)
 }
 
+// wasJustGivenTo reports whether a thread may have looked n up, and has made no request of it since. n may be nil. The caller holds mu.
+func (n *node) wasJustGivenTo(thread kernel.Thread) bool {
+	return n != nil && slices.ContainsFunc(n.askers, func(a asker) bool {
+		return a.thread == thread && (thread != 0 || time.Since(a.at) < hiddenAskTime)
+	})
+}
+
 // hasMisled reports whether a stale view has just led a thread to n by a path that n is now known to have left. The caller holds mu.
 func (n *node) hasMisled(thread kernel.Thread) bool {
 	return thread != 0 && slices.ContainsFunc(n.askers, func(a asker) bool {

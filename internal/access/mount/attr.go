@@ -157,6 +157,9 @@ func (n *node) inode() uint64 {
 func fileType(info *client.Info) uint32 { return unixMode(info) & syscall.S_IFMT }
 
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	f.mu.Lock()
+	isByName := in.Flags()&fuse.FUSE_GETATTR_FH == 0 && f.nodes[in.NodeId].wasJustGivenTo(kernel.Thread(in.Pid))
+	f.mu.Unlock()
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		if err := f.refresh(ctx, n); err != nil {
 			return err
@@ -179,7 +182,25 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 				}
 			}
 		}
-		return f.withFreshPages(ctx, n, func() { fillAttr(n, &out.Attr) })
+		var hidesVersion bool
+		err := f.withFreshPages(ctx, n, func() {
+			fillAttr(n, &out.Attr)
+			hidesVersion = n.hiddenVersion() != nil
+		})
+		if err != nil || !isByName || !hidesVersion {
+			return err
+		}
+		return n.with(ctx, func() error {
+			f.mu.Lock()
+			newer := n.hiddenVersion()
+			fillAttr(n, &out.Attr)
+			f.mu.Unlock()
+			if newer == nil { // The draft has just been saved or moved, and the kernel's pages may not fit that size yet.
+				_ = f.conn.DropAttributes(n.id) // It fails if the kernel has no such inode.
+				return nil
+			}
+			return overtaking{f, n, *newer}.showToStat(ctx, kernel.Thread(in.Pid), &out.Attr)
+		})
 	})
 }
 

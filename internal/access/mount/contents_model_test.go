@@ -86,9 +86,10 @@ type modelFile struct {
 
 type modelDescriptor struct {
 	*os.File
-	file    *modelFile
-	appends bool
-	pending []string // its appends since it last heard of an outcome
+	file     *modelFile
+	appends  bool
+	openedOn string   // what was saved then
+	pending  []string // its appends since it last heard of an outcome
 	// hasEdits is set if it has written under no lock since it was last synced, and
 	// hasRival if the other machine has had such a write unsaved while this one was open.
 	hasEdits, hasRival bool
@@ -108,6 +109,7 @@ func (m *contentsModel) run(steps int) {
 	write(m.T, m.anywhere("table"), strings.Repeat(first, 2*freeSlots))
 	write(m.T, m.anywhere("log"), first)
 	write(m.T, m.anywhere("report"), first)
+	write(m.T, m.roots[0]+m.dir+"lock", "")
 	for range steps {
 		m.step()
 		m.noteRivals()
@@ -232,13 +234,17 @@ func (m *contentsModel) openWith(file *modelFile, flags int) *modelDescriptor {
 	if flags&os.O_TRUNC != 0 {
 		clear(file.appends)
 	}
-	opened, err := os.OpenFile(m.anywhere(file.name), flags, 0)
+	at := m.anywhere(file.name)
+	opened, err := os.OpenFile(at, flags, 0)
+	if m.isRefusedOpen(file, at, err) {
+		return nil
+	}
 	if err != nil {
 		m.did(file, err)
 		return nil
 	}
 	m.Cleanup(func() { opened.Close() })
-	d := &modelDescriptor{File: opened, file: file, appends: flags&os.O_APPEND != 0}
+	d := &modelDescriptor{File: opened, file: file, appends: flags&os.O_APPEND != 0, openedOn: m.saved(file.name)}
 	m.did(file, nil, "open", d, fmt.Sprintf("%#o", flags))
 	m.descriptors = append(m.descriptors, d)
 	return d
@@ -264,12 +270,10 @@ func (m *contentsModel) use(d *modelDescriptor) {
 			d.pending = append(d.pending, token)
 			d.file.appends[token] = false
 		}
+	case d.file == &m.table && draw < 10:
+		m.edit(d)
 	case d.file == &m.table && draw < 11:
-		d.hasEdits = true
-		d.hasChanges = true
-		e := modelEdit{slot: m.random.IntN(freeSlots), token: m.token()}
-		m.edits[path.Dir(d.Name())] = append(m.edits[path.Dir(d.Name())], e)
-		m.writeSlot(d, e.slot, e.token, false)
+		m.stepUnderLockFile(d)
 	case d.file == &m.table:
 		m.writeUnderLock(d)
 	}
@@ -370,21 +374,56 @@ func (m *contentsModel) replaceReport() {
 	}
 }
 
-// read opens a file anew. The table is one version, and has all that is confirmed unless that machine is in the midst
-// of editing it. That is an open bug: see journal/bugs/unsaved-rewrite-hides-anothers-append.md.
+// read opens a file anew. The table is one version, and has all that is confirmed.
 func (m *contentsModel) read(file *modelFile) {
 	at := m.anywhere(file.name)
 	text, err := os.ReadFile(at)
-	mayHide := func(d *modelDescriptor) bool {
-		return d.file == file && d.hasChanges && path.Dir(d.Name()) == path.Dir(at)
-	}
-	if !m.did(file, err, "read", at) || file != &m.table {
+	if m.isRefusedOpen(file, at, err) || !m.did(file, err, "read", at) || file != &m.table {
 		return
 	}
 	m.checkIsAVersion(string(text), m.edits[path.Dir(at)])
-	if !slices.ContainsFunc(m.descriptors, mayHide) {
+	m.checkTable(string(text))
+}
+
+// isRefusedOpen reports whether an open has failed as it may: its machine has unsaved changes, and the file has been saved since their descriptor was opened.
+func (m *contentsModel) isRefusedOpen(file *modelFile, at string, err error) bool {
+	saved := m.saved(file.name)
+	isOvertaken := func(d *modelDescriptor) bool {
+		return d.file == file && d.hasChanges && path.Dir(d.Name()) == path.Dir(at) && d.openedOn != saved
+	}
+	failure, _ := errors.AsType[*os.PathError](err)
+	if failure == nil || failure.Op != "open" || failure.Err != unix.ESTALE || !slices.ContainsFunc(m.descriptors, isOvertaken) {
+		return false
+	}
+	m.steps = append(m.steps, "refused: "+at)
+	return true
+}
+
+// stepUnderLockFile has a machine take a lock on another file, and mark the table through a descriptor that it has had open.
+// It then opens the table by name, which must show what the last holder has written.
+func (m *contentsModel) stepUnderLockFile(old *modelDescriptor) {
+	dir := path.Dir(old.Name())
+	lock, err := os.Open(dir + "/lock")
+	check(m.T, err)
+	defer lock.Close()
+	if !m.did(nil, flock(lock, unix.LOCK_EX), "lock", lock.Name()) {
+		return
+	}
+	m.edit(old)
+	text, err := os.ReadFile(dir + "/" + m.table.name)
+	if !m.isRefusedOpen(&m.table, old.Name(), err) && m.did(&m.table, err, "read under that", dir) {
 		m.checkTable(string(text))
 	}
+	m.did(&m.table, flock(lock, unix.LOCK_UN), "unlock", lock.Name())
+}
+
+func (m *contentsModel) edit(d *modelDescriptor) {
+	d.hasEdits = true
+	d.hasChanges = true
+	e := modelEdit{slot: m.random.IntN(freeSlots), token: m.token()}
+	m.edits[path.Dir(d.Name())] = append(m.edits[path.Dir(d.Name())], e)
+	m.writeSlot(d, e.slot, e.token, false)
+	m.noteRivals()
 }
 
 // checkIsAVersion demands a saved version of the table, with at most some edits and a larger size on top.

@@ -214,6 +214,9 @@ func (f *fileSystem) overtakeDescriptors(ctx context.Context, n *node, old clien
 	if err := f.settle(ctx, n); err != nil {
 		return err
 	}
+	if err := f.showUnderDraft(ctx, n, newest); err != nil {
+		return err
+	}
 	f.mu.Lock()
 	outdated := isOutdated()
 	f.mu.Unlock()

@@ -52,6 +52,37 @@ func (f *fileSystem) noteLateEdits(l *fileLock) {
 	}
 }
 
+// collectLatePages comes when l has been granted, before its owner hears of that. A page that is dirty by now is not the holder's work.
+// Where another program may have left it so since an earlier lock, it is late. The caller holds no lock.
+func (f *fileSystem) collectLatePages(ctx context.Context, l *fileLock) {
+	f.mu.Lock()
+	holders, others := map[*node]bool{}, map[*node]bool{}
+	for _, h := range f.handles {
+		holders[h.node] = holders[h.node] || h.mayMapFor(l) || h.node.lockedAs() == l.key.file
+		others[h.node] = others[h.node] || h.outlivedLock && h.reads && !h.mayMapFor(l)
+	}
+	for _, other := range f.locks {
+		if other != l && len(other.ranges) > 0 {
+			delete(others, other.node) // Its pages are that lock's to save.
+		}
+	}
+	f.mu.Unlock()
+	for n, mayBeLate := range others {
+		if !mayBeLate || !holders[n] {
+			continue
+		}
+		f.collectPages(ctx, n)
+		_ = n.with(ctx, func() error { // If ctx has ended, the lock's call fails next.
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if d := n.draft; d != nil && d.mapped && len(d.holders) == 0 {
+				n.lateness = late
+			}
+			return nil
+		})
+	}
+}
+
 // hasLateEdit reports whether n's draft is such an edit. A mapping's pages may be as old as their handle, unless a holder has written them.
 // The caller holds n's lock.
 func (f *fileSystem) hasLateEdit(n *node) bool {

@@ -37,7 +37,7 @@ type lockKey struct {
 }
 
 // A fileLock is what one owner holds. But for key, shared and inUse, which never
-// change, and forfeited, it is guarded by fileSystem.mu.
+// change, and the atomic fields, it is guarded by fileSystem.mu.
 type fileLock struct {
 	key    lockKey
 	serial uint64
@@ -46,6 +46,8 @@ type fileLock struct {
 	inUse *semaphore.Weighted
 
 	forfeited atomic.Bool // it counts as lost, though shared is not: see forfeitDatabase
+	// firstCalls counts those that are taking it while its owner holds nothing. No page is that owner's work until they end.
+	firstCalls atomic.Int32
 
 	storing sync.Mutex // guards stored, and is taken before fileSystem.mu
 	stored  bool       // the home has a file for it: see holders.go
@@ -281,7 +283,16 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 		return err
 	}
 	wasHeld := f.holds(l)
+	if !wasHeld {
+		l.firstCalls.Add(1)
+	}
 	err := f.acquire(ctx, l, in, waiting)
+	if !wasHeld {
+		if err == nil {
+			f.collectLatePages(ctx, l)
+		}
+		l.firstCalls.Add(-1)
+	}
 	if errors.Is(err, client.ErrLockLost) && f.forgetIfLostEarly(l) {
 		return errLostEarly
 	}

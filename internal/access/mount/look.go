@@ -19,7 +19,7 @@ func (f *fileSystem) settleName(ctx context.Context, dir *node, name string) err
 	var unsettled []*node
 	if n := dir.children[name]; n != nil {
 		unsettled = slices.DeleteFunc(f.siblings(n), func(s *node) bool { return !s.appendsStuck })
-		if n.appended || n.passedBy != nil {
+		if n.appended || n.passedBy.isNews {
 			unsettled = append(unsettled, n)
 		}
 	}
@@ -37,14 +37,14 @@ func (f *fileSystem) settle(ctx context.Context, n *node) error {
 	var hasAppends bool
 	err := n.with(ctx, func() error { // A write may still be making its draft.
 		f.mu.Lock()
-		d, newer, refused := n.draft, n.passedBy, n.refused
+		d, passed, refused := n.draft, n.passedBy, n.refused
 		hasAppends = n.appended && !refused
-		n.passedBy = nil
+		n.passedBy.isNews = false
 		f.mu.Unlock()
-		if d == nil || newer == nil || refused || hasAppends || d.lostItsLock() {
+		if d == nil || !passed.isNews || refused || hasAppends || d.lostItsLock() {
 			return nil
 		}
-		return f.showNewer(ctx, n, newer)
+		return f.showNewer(ctx, n, passed.version)
 	})
 	if hasAppends && f.flushAppends(ctx, n) != nil && ctx.Err() == nil {
 		f.setAppendsAside(n)
@@ -131,10 +131,26 @@ func (f *fileSystem) showDraftSize(n *node) {
 	}
 }
 
+// A passing is a version other than a draft's base, which a read has found since. It is guarded by fileSystem.mu.
+type passing struct {
+	draft   *draft
+	version *client.Info
+	isNews  bool // settle has yet to look at it
+}
+
+// hiddenVersion returns the version that n's draft is known to hide, or nil. The caller holds mu.
+func (n *node) hiddenVersion() *client.Info {
+	if n.passedBy.draft != n.draft || n.appended || n.refused {
+		return nil
+	}
+	return n.passedBy.version
+}
+
 // noteVersion records what a read has found of a file that has a draft. The caller holds mu.
 func (n *node) noteVersion(found *client.Info) {
+	n.passedBy = passing{}
 	if n.draft != nil && found.Tree != n.draft.base.Info().Tree {
-		n.passedBy = new(*found)
+		n.passedBy = passing{draft: n.draft, version: new(*found), isNews: true}
 	}
 }
 

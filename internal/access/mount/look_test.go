@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/access/mount"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestALookBesideALargerSizeFailsNoEdit(t *testing.T) {
@@ -27,17 +26,4 @@ func TestALookBesideALargerSizeFailsNoEdit(t *testing.T) {
 	check(t, bob.Close())
 	check(t, alice.Close())
 	wantFile(t, b+"/f", "AB23\x00\x00")
-}
-
-func TestStatBesideAnUnsavedWriteAtTheEndCountsAnothersAppend(t *testing.T) {
-	openbug.Expect(t)
-	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	write(t, b+"/f", "old;")
-	writeAt(t, open(t, a+"/f", os.O_WRONLY), "A", int64(len("old;")))
-	check(t, appendTo(b+"/f", "bob;"))
-	size := lstat(t, a+"/f").Size
-	wantFile(t, a+"/f", "old;bob;A")
-	if size < int64(len("old;bob;")) {
-		openbug.Shown(t, "stat gives %d bytes", size)
-	}
 }

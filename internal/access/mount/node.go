@@ -65,7 +65,7 @@ type node struct {
 	lateAfter        uint64       // the size of the history up to which no save makes it late
 	appended         bool         // the draft holds appended bytes, and nothing else
 	appendsStuck     bool         // their save has failed, so lookups get a node without them
-	passedBy         *client.Info // a version other than the draft's base, which a read has found since
+	passedBy         passing      // see look.go
 	ticket           *ticket      // its last deferred change
 	lastSave         *ticket      // and the last that had its contents
 	timer            *time.Timer  // will save them

@@ -29,11 +29,7 @@ func (f *fileSystem) noteRewriting(n *node, by author) {
 func (f *fileSystem) rebaseRewrite(ctx context.Context, n *node, newer *client.File) (*draft, error) {
 	d := n.draft
 	info := newer.Info()
-	overwritesAll := len(extentsOutside(client.Extent{End: info.Size}, d.written)) == 0
-	if !d.isRewrite() || d.lostItsLock() || !overwritesAll {
-		return nil, errOvertakenDraft
-	}
-	wroteLast, err := f.wasSavedBy(ctx, n, &info, d.cut.writesFollow)
+	wroteLast, err := overtaking{f, n, info}.draftFollowsIt(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,8 @@ type authorship struct {
 	givenUp []uint64    // the handles whose last close has failed to save it
 	fences  []*fileLock // the locks that the mount held meanwhile
 	holders []*fileLock // those of them whose own processes have changed it
+	// follows is a size of the history that the device knew before the first change.
+	follows uint64
 	// isDated is set if a program has chosen the file's mtime since the last write.
 	isDated bool
 	// employers are the fences whose processes' descendants have changed it.
@@ -101,7 +103,7 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d.employers = slices.DeleteFunc(d.employers, released)
 	for _, l := range by.locks {
 		// A thread may end before the unlock, so this is the time to ask.
-		if !slices.Contains(d.holders, l) && (kernel.Thread(by.thread).IsIn(l.pid) || by.mapped && f.mayHaveMapped(l, n)) {
+		if !slices.Contains(d.holders, l) && (kernel.Thread(by.thread).IsIn(l.pid) || by.mapped && l.firstCalls.Load() == 0 && f.mayHaveMapped(l, n)) {
 			d.holders = append(d.holders, l)
 		}
 		isKnown := by.mapped || slices.Contains(d.holders, l) || slices.Contains(d.employers, l)

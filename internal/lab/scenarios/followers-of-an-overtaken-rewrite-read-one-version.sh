@@ -5,8 +5,9 @@
 mount_as alice; mount_as bob
 py <<'PY'
 save(B + "/f", b"old\n"); fd = os.open(A + "/f", os.O_WRONLY | os.O_TRUNC); os.write(fd, b"a1\n")
-save(B + "/f", b"Bob's line\n", "ab")
 reader = os.open(A + "/f", os.O_RDONLY)
+save(B + "/f", b"Bob's line\n", "ab")
+must_refuse("a later open", errno.ESTALE, read, A + "/f"); os.stat(A + "/f")
 mapped = mmap.mmap(reader, 0, prot=mmap.PROT_READ)[:]
 followed = os.read(reader, 99)
 os.write(fd, b"a2\n"); os.close(fd)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A worker's store to a mapping outlives an unlock, and Bob then edits that page under the lock. A program on Alice's mount, which has the file
 # open but writes nothing, takes and releases the lock. Bob's edit must stay. CONTROL=1: it has the file open only to read.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'
