@@ -114,6 +114,9 @@ founds it with this device as its administrator. More nodes can be added later.
 				if err := a.found(cmd.Context(), user, []client.NodeInfo{info}, genesis, &keys); err != nil {
 					return err
 				}
+				if err := serve.Begin(args[0]); err != nil { // the key may be older than this genesis
+					return err
+				}
 			}
 			config, err := serve.Load(args[0])
 			if err != nil {

@@ -11,7 +11,7 @@ import (
 
 func init() {
 	register(groupServers, newServe, newNode, newFound)
-	registerUnder("node", newNodeInit, newNodeRun)
+	registerUnder("node", newNodeInit, newNodeRun, newNodeBegin)
 }
 
 func newNode(*app) *cobra.Command {
@@ -43,6 +43,31 @@ has a zone, the name ends with /ZONE.`,
 	cmd.Flags().StringVar(&zone, "zone", "", zoneFlagHelp)
 	cmd.MarkFlagRequired("addr")
 	return cmd
+}
+
+func newNodeBegin(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "begin DIR",
+		Short: "Tell a node of the genesis that its file system has never run",
+		Long: `Let the node in DIR begin an empty file system. 'node init' does that too, but its
+word ends when the folder is copied, when the machine restarts, and after a week:
+such a node could be from before a history that has been lost.
+
+Never give this where the file system has run, nor in a script that runs at each start.`,
+		Example: "  forkguard node begin /var/lib/forkguard",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			dir, err := a.local(args[0])
+			if err != nil {
+				return err
+			}
+			if err := serve.Begin(dir); err != nil {
+				return err
+			}
+			a.say("The file system begins once all of its first voters run. If this node runs, it needs no restart.")
+			return nil
+		},
+	}
 }
 
 func newNodeRun(a *app) *cobra.Command {

@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // A journal begins with the identity of the file and the machine that it was written to. If it is
@@ -21,7 +22,7 @@ var machineIdentity = sync.OnceValue(func() string {
 })
 
 func identityOf(path string) *format.Hash {
-	h := format.Hash(sha256.Sum256([]byte(machineIdentity() + fileIdentity(path))))
+	h := format.Hash(sha256.Sum256([]byte(machineIdentity() + fileid.Of(path))))
 	return &h
 }
 

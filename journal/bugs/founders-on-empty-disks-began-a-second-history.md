@@ -1,6 +1,6 @@
 # Founders on empty disks began a second history
 
-Date: 2027-01-09. Status: fixed, but open for copies from before the first start.
+Date: 2027-01-09. Status: fixed. For copies from before the first start, see [Founding is an act](../founding-is-an-act.md).
 
 Found by an independent test of the operator's runbooks. The three founders lost their disks and their `membership`, elected a leader among themselves, and raised alarms on every device that met them.
 
@@ -19,4 +19,4 @@ and both scenarios that we ran failed in their set-up. The open test demands tha
 Nor would it save any data. In the second history the founder's device raised the alarm at its first save, and the two other users were refused as not enrolled.
 
 **Tests.** `founders-in-a-destroyed-zone-start-a-second-history`, `rebuild-from-a-backup-starts-an-empty-history`, `TestOnlyANewKeyProvesThatANodeNeverRan`, and `TestFoundersThatMayBeCopiesGiveLaterNodesTimeToCall`, which was seen to fail without its fix.
-`founders-folder-from-before-its-first-start-begins-a-second-history` is expected to fail.
+`founders-folder-from-before-its-first-start-begins-a-second-history` was then still expected to fail.

@@ -115,6 +115,9 @@ func Init(dir, addr, listen, zone string) (client.NodeInfo, error) {
 	return client.NodeInfo{Key: key, Addr: addr, FailureZone: kept.Zone}, checkZone(kept.Zone)
 }
 
+// Begin lets the node in dir found its file system: see node.Begin.
+func Begin(dir string) error { return node.Begin(dir) }
+
 // FormatNode returns the one word by which people name a node to each other.
 func FormatNode(n client.NodeInfo) string {
 	return strings.TrimSuffix(hex.EncodeToString(n.Key[:])+"@"+n.Addr+"/"+n.FailureZone, "/")

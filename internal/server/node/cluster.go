@@ -48,8 +48,8 @@ const (
 	foreignerTime = 5 * time.Second
 )
 
-// ErrRestart is what Failed gives if the node has changed its cluster, or its log was stopped for a rebuild.
-var ErrRestart = errors.New("the node must be started again, as its cluster is being rebuilt or has been")
+// ErrRestart is what Failed gives if the node has changed its cluster, its log was stopped for a rebuild, or it was told to Begin.
+var ErrRestart = errors.New("the node must be started again, as its cluster is being founded or rebuilt, or has been")
 
 // readCluster finds out which cluster the data is from. Empty data is of the last that worked.
 func (n *Node) readCluster() error {

@@ -37,6 +37,7 @@ func (n *Node) watch(ctx context.Context) {
 	resumePause, mendPause := firstResumeAfter, firstMendAfter
 	resumeDue := time.After(resumePause)
 	idleShelf := time.Tick(time.Minute) // an operator may have changed or deleted what is on it
+	lookForWord := time.Tick(time.Second)
 	var mendDue <-chan time.Time
 	for {
 		if !n.damaged.Load() {
@@ -60,6 +61,10 @@ func (n *Node) watch(ctx context.Context) {
 			}
 		case <-idleShelf:
 			n.shelf.close()
+		case <-lookForWord:
+			if n.membership.hasJustBeenToldToBegin() {
+				err = ErrRestart
+			}
 		case news := <-n.introduced:
 			err = n.heed(r, news)
 		case <-resumeDue:

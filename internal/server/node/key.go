@@ -14,10 +14,6 @@ import (
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
-// neverRanName is an empty file beside the key, from when that is made until the node first has voters.
-// Only this proves that a node with no data has lost none.
-const neverRanName = "never-ran"
-
 // Init makes the key file dir/key unless it exists, and returns the public key.
 func Init(dir string) (format.PublicKey, error) {
 	path := filepath.Join(dir, "key")
@@ -27,7 +23,7 @@ func Init(dir string) (format.PublicKey, error) {
 		rand.Read(seed[:])
 		key = format.NewPrivateKey(seed)
 		if err = durable.MkdirAll(dir, 0o700); err == nil {
-			err = durable.WriteFile(filepath.Join(dir, neverRanName), nil)
+			err = writeNeverRan(dir)
 		}
 		if err == nil {
 			err = durable.WriteFile(path, fmt.Appendf(nil, "%x\n", seed))

@@ -38,7 +38,7 @@ type membership struct {
 	join      []format.Node
 	firstRun  bool // there was no file, and no policy has been seen yet
 	confirmed bool // saved has the nodes of a ledger that had caught up
-	neverRan  bool // the file neverRanName exists
+	neverRan  bool // the file neverRanName exists, and counts
 	// heard is a peer's list. Its addresses win for as long as its policy is newer than that of saved.
 	heard raftlog.Roster
 }
@@ -376,8 +376,8 @@ func (m *membership) flush() error {
 	if !m.dirty {
 		return nil
 	}
-	if m.neverRan && len(m.saved.voters) > 0 { // the write below syncs the folder
-		if err := os.RemoveAll(filepath.Join(filepath.Dir(m.path), neverRanName)); err != nil {
+	if len(m.saved.voters) > 0 { // the write below syncs the folder
+		if err := removeNeverRan(filepath.Dir(m.path)); err != nil {
 			return err
 		}
 		m.neverRan = false

@@ -142,8 +142,8 @@ func Start(c Config) (_ *Node, err error) {
 		return nil, err
 	}
 	if n.membership.firstRun && n.membership.mayHaveRun() && !n.has(ledgerFolder) {
-		c.Logger.Warn("this node has lost its data and its membership, so it waits for nodes that have the history; unless the genesis lists them, give it a join line. " +
-			"If the file system has never run at all, make an empty file " + neverRanName + " beside each node's key, and restart them")
+		c.Logger.Warn("this node may have lost its data and its membership, so it waits for nodes that have the history; unless the genesis lists them, give it a join line. " +
+			"If the file system has never run at all, give this node 'forkguard node begin'")
 	}
 	n.blocks, err = blocks.Open(blocks.Config{
 		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
@@ -227,6 +227,9 @@ func (n *Node) identify() (err error) {
 		return errors.New("this node's key is neither in the genesis nor in the list of nodes to join")
 	}
 	n.self = known[i].ID
+	if int(n.self) < len(n.genesis.Amendment.Nodes) {
+		n.membership.distrustCopy()
+	}
 	if err := n.membership.checkJoin(known[i]); err != nil {
 		return err
 	}
