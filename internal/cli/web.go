@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount"
 	"forkguard.dev/forkguard/internal/access/web"
 	"forkguard.dev/forkguard/internal/ops/monitor"
 )
@@ -40,12 +42,16 @@ address is secret, since the page shows file names. Other commands keep working.
 				if err != nil {
 					return err
 				}
+				home, err := a.homeDir()
+				if err != nil {
+					return err
+				}
 				secret, isNew := a.keptSecret()
 				server := web.NewServer(listener, secret)
 				if isNew {
 					fmt.Fprintln(a.stdout, server.URL())
 				}
-				return server.Serve(ctx, func(ctx context.Context) *web.Page { return gatherPage(ctx, c, min(a.timeout, 5*time.Second)) })
+				return server.Serve(ctx, func(ctx context.Context) *web.Page { return gatherPage(ctx, c, home, min(a.timeout, 5*time.Second)) })
 			})
 		},
 	}
@@ -82,15 +88,18 @@ func (a *app) monitored(ctx context.Context, c *client.Client, do job) error {
 	return do(ctx, c)
 }
 
-func gatherPage(ctx context.Context, c *client.Client, limit time.Duration) *web.Page {
+func gatherPage(ctx context.Context, c *client.Client, home string, limit time.Duration) *web.Page {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	page := &web.Page{At: time.Now()}
 	var asking sync.WaitGroup
 	asking.Go(func() {
+		var rows []statusRow
 		for _, s := range c.Nodes(ctx) {
 			page.Nodes = append(page.Nodes, web.Node(describeNode(s)))
+			rows = append(rows, statusRow{Blocks: newCountRow(s.Blocks)})
 		}
+		page.Concerns = blockConcerns(latestCount(rows))
 	})
 	changes, _, err := c.Recent(ctx, 0, shownChanges) // it begins with a fresh read
 	for _, r := range changes {
@@ -107,6 +116,7 @@ func gatherPage(ctx context.Context, c *client.Client, limit time.Duration) *web
 
 	s := c.Status()
 	page.User, page.Device, page.FS, page.Epoch, page.Pending = s.User, s.Device, s.FS.String(), s.Head.Size, s.Pending
+	page.Concerns = append(page.Concerns, deviceConcerns(s, home)...)
 	for _, r := range c.Comparisons() {
 		page.Peers = append(page.Peers, web.Peer{Name: r.With, Verdict: r.Verdict.String(), When: r.When})
 	}
@@ -120,4 +130,36 @@ func gatherPage(ctx context.Context, c *client.Client, limit time.Duration) *web
 		}
 	}
 	return page
+}
+
+// blockConcerns is given the leader's last count, or nil.
+func blockConcerns(latest *countRow) (concerns []string) {
+	switch {
+	case latest == nil:
+		return nil
+	case latest.Lost > 0:
+		concerns = append(concerns, fmt.Sprintf("The last count found %s that no node could give. 'forkguard cluster lost' names the files.", count(latest.Lost, "block")))
+	case latest.Short > 0:
+		concerns = append(concerns, fmt.Sprintf("The last count found %s short of copies.", count(latest.Short, "block")))
+	}
+	if latest.Zones != nil && !latest.Zones.Safe {
+		concerns = append(concerns, "The cluster is not safe from the loss of a zone: "+latest.Zones.Risk+".")
+	}
+	return concerns
+}
+
+func deviceConcerns(s client.Status, home string) (concerns []string) {
+	if s.BadAnswers > 0 {
+		concerns = append(concerns, fmt.Sprintf("Since this page was started, %s from the servers failed a check, and went unused. Tell your administrator.", count(int(s.BadAnswers), "answer")))
+	}
+	if s.Floors > 0 {
+		concerns = append(concerns, fmt.Sprintf("The servers have yet to prove %s from colleagues.", count(s.Floors, "note")))
+	}
+	if s.LacksCharter {
+		concerns = append(concerns, "Warning: "+noRootKeys+".")
+	}
+	if kept := mount.Unsaved(home); len(kept) > 0 {
+		concerns = append(concerns, "A mount could not save some changes, and has kept them in "+strings.Join(kept, ", ")+".")
+	}
+	return concerns
 }

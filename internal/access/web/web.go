@@ -11,6 +11,7 @@ import (
 	"html/template"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -24,11 +25,13 @@ type Page struct {
 	Lie     bool
 	Silent  bool
 	Alarm   *Alarm
-	Changes []Change
-	Nodes   []Node
-	Peers   []Peer
-	Agreed  *Peer // the last whose note was consistent, if any was
-	At      time.Time
+	// Concerns are what is amiss though reads work, besides the nodes' own states. Each is a sentence.
+	Concerns []string
+	Changes  []Change
+	Nodes    []Node
+	Peers    []Peer
+	Agreed   *Peer // the last whose note was consistent, if any was
+	At       time.Time
 }
 
 // An Alarm is proof of tampering. A fork has two branches, this device's first.
@@ -70,6 +73,12 @@ const staleAfter = 24 * time.Hour
 
 // AgreedLately reports whether a fork has been ruled out recently.
 func (p *Page) AgreedLately() bool { return p.Agreed != nil && p.At.Sub(p.Agreed.When) < staleAfter }
+
+// NeedsAttention reports whether anything is amiss though reads work.
+func (p *Page) NeedsAttention() bool {
+	hasTrouble := func(n Node) bool { return n.Trouble != "" }
+	return p.Ready() < len(p.Nodes) || slices.ContainsFunc(p.Nodes, hasTrouble) || len(p.Concerns) > 0
+}
 
 // Ready counts the nodes that can answer.
 func (p *Page) Ready() (ready int) {

@@ -20,3 +20,22 @@ func TestAllIsWellOnlySoonAfterAConsistentNote(t *testing.T) {
 		}
 	}
 }
+
+func TestAllIsNotWellWhileAnythingIsAmiss(t *testing.T) {
+	ready := Node{State: "ready"}
+	for want, p := range map[string]Page{
+		"one more failure":         {Nodes: []Node{ready, ready, {State: "down"}}},
+		"1 of 2 nodes":             {Nodes: []Node{ready, {State: "behind"}}},
+		"Node 0: its disk is full": {Nodes: []Node{{State: "ready", Trouble: "its disk is full"}}},
+		"<p>&lt;lost&gt;":          {Nodes: []Node{ready}, Concerns: []string{"<lost>"}},
+	} {
+		p.At = time.Now()
+		p.Agreed = &Peer{Name: "bob", When: p.At}
+		var html strings.Builder
+		err := page.Execute(&html, &p)
+		verdict, _, _ := strings.Cut(html.String(), "</section>")
+		if err != nil || !strings.Contains(verdict, "<h1>Something needs attention") || !strings.Contains(verdict, want) {
+			t.Errorf("the verdict lacks %q: %v", want, err)
+		}
+	}
+}
