@@ -65,6 +65,11 @@ func TestWebPage(t *testing.T) {
 	s.ok(`forkguard dev up c; echo 1 | bob put - /docs/plan.txt; echo 2 | carol put - '/<img src=x>'; bob note | alice compare -
 		forkguard dev down c; cp -a c other; forkguard dev up c`)
 	url := s.web("alice", "")
+	for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(100 * time.Millisecond) { // restarted nodes check their blocks
+		if _, page := s.get(url); !strings.Contains(page, "needs attention") {
+			break
+		}
+	}
 	page := s.browse(url, "well")
 	s.holds(page, "All is well", "3 of 3 nodes", "leader", "/docs/plan.txt", "&lt;img", `bob on dev.{0,9}<td class="consistent"`)
 	if strings.Contains(page, "<img") {
@@ -73,6 +78,9 @@ func TestWebPage(t *testing.T) {
 	if code, _ := s.get(url[:strings.LastIndex(url, "/")+1]); code != http.StatusNotFound {
 		t.Error("the page can be had without its secret address")
 	}
+
+	s.ok("forkguard dev fault c kill 2")
+	s.holds(s.browse(url, "attention"), "<h1>Something needs attention", "2 of 3 nodes")
 
 	// These run in the process that serves the page.
 	s.ok("echo 3 | alice put - /hidden; carol cat /hidden; alice note >a; forkguard dev down c")
