@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
@@ -42,21 +41,25 @@ func TestASlowClockProlongsNoTokenWhileANodeIsDown(t *testing.T) {
 }
 
 // The nodes see the same as in the test above. See journal/bugs/one-fast-clock-ends-tokens-while-a-node-is-down.md.
-func TestAFastClockEndsNoTokenWhileANodeIsDown(t *testing.T) {
-	openbug.Expect(t)
+func TestAFastClockIsNamedAndEndsNoTokenForGoodWhileANodeIsDown(t *testing.T) {
 	cluster, _, bob, token := startForJobs(t, 3)
-	workWhileDatesAreTold := func() {
-		job := bob.job(token)
-		for began := time.Now(); time.Since(began) < 4*time.Second; {
-			_, err := job.Stat(job.ctx, "/build/out")
-			if errors.Is(err, client.ErrNotEnrolled) {
-				openbug.Shown(t, "one fast clock of three has ended the token: %v", err)
-			}
-			job.ok(err)
-		}
+	job := bob.job(token)
+	for began := time.Now(); time.Since(began) < 4*time.Second; { // while the nodes tell their dates
+		_, err := job.Stat(job.ctx, "/build/out")
+		job.ok(err)
 	}
-	workWhileDatesAreTold()
 	cluster.Stop(1)
 	cluster.SetNodeClock(0, 2*time.Hour)
-	workWhileDatesAreTold()
+	bob.job(token).isRefused("the nodes' clocks disagree")
+
+	cluster.SetNodeClock(0, 0)
+	for {
+		job = bob.job(token)
+		if _, err := job.Stat(job.ctx, "/build/out"); !errors.Is(err, client.ErrNotEnrolled) {
+			job.ok(err)
+			break
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	job.apply(job.file("/build/out/f", "built"))
 }

@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A signed update may apply whatever goes wrong afterwards. Most callers are then told
@@ -32,7 +33,7 @@ func (pl *pipeline) endsToken(failure error) bool {
 	if !isRefusal || !pl.isJob() {
 		return false
 	}
-	restsOnClocks := refusal.reason == state.ErrTokenExpired || refusal.reason == state.ErrTokenTooLong
+	restsOnClocks := refusal.reason == state.ErrTokenExpired || refusal.reason == wire.ErrClocksDisagree || refusal.reason == state.ErrTokenTooLong
 	return !restsOnClocks || pl.config.Clock().Unix() >= int64(pl.config.Job.Token.Expires)
 }
 

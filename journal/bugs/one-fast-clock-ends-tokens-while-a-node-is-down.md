@@ -1,6 +1,6 @@
 # One fast clock ends tokens while a node is down
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: a limit. The refusal says that the clocks disagree, and ends once they are right.
 
 **Found by** an independent test of the core. One node of three was down, and another's clock then jumped a day ahead. Both nodes told every job that its token had expired, with an hour to go.
 
@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: open.
 Both tests stop one node and put another two hours ahead, and they ask for opposite answers. The third node cannot tell whether its own clocks stood still or its peer's jumped.
 A token that ends early gives an error, and one that is prolonged gives none, so the rule stays.
 
-**Test.** `TestAFastClockEndsNoTokenWhileANodeIsDown`.
+**Test.** `TestAFastClockIsNamedAndEndsNoTokenForGoodWhileANodeIsDown`.

@@ -20,8 +20,11 @@ func IsWrongSlot(err error) bool {
 	return ok && refuse.Detail == WrongSlot
 }
 
+// ErrClocksDisagree takes the place of state.ErrTokenExpired while some node's clock is well short of the token's end.
+var ErrClocksDisagree = errors.New("the nodes' clocks disagree on whether the token has expired: have their operator set them right, and start any node that is down")
+
 // tokenEnds are the reasons that a node gives for not admitting a job.
-var tokenEnds = []error{state.ErrMakerRevoked, state.ErrTokenRevoked, state.ErrTokenExpired, state.ErrTokenOutdated, state.ErrTokenTooLong, state.ErrUncertified}
+var tokenEnds = []error{state.ErrMakerRevoked, state.ErrTokenRevoked, state.ErrTokenExpired, ErrClocksDisagree, state.ErrTokenOutdated, state.ErrTokenTooLong, state.ErrUncertified}
 
 // WhyNotAdmitted reports whether err is a node's refusal of a device or a job. For a
 // job it also returns the node's reason, if it is a known one.

@@ -58,3 +58,14 @@ func (p *peerDates) agreed(nodes []format.Node, own uint64, now time.Time) uint6
 	slices.Sort(dates)
 	return dates[len(dates)/2]
 }
+
+// earliest returns the date of the slowest clock, of this node and those that it has heard.
+func (p *peerDates) earliest(nodes []format.Node, own uint64, now time.Time) uint64 {
+	date := own
+	for _, n := range nodes {
+		if told, isHeard := p.told[n.ID]; isHeard && n.State != format.NodeRemoved {
+			date = min(date, told.date+uint64(now.Sub(told.at)/time.Second))
+		}
+	}
+	return date
+}

@@ -63,6 +63,19 @@ func (f *Frontend) ownDate() uint64 {
 	return uint64(max(f.Clock().Unix(), 0))
 }
 
+// checkToken returns why a token does not work, if it does not.
+func (f *Frontend) checkToken(t *format.TokenGrant) error {
+	const usualSkew = 60 // seconds
+	err := f.tip.CheckToken(t, f.calendar())
+	if err != state.ErrTokenExpired || f.Clock == nil {
+		return err
+	}
+	if f.jobs.dates.earliest(f.tip.State.Policy.Nodes, f.ownDate(), time.Now())+usualSkew < t.Expires {
+		return wire.ErrClocksDisagree
+	}
+	return err
+}
+
 // admitJob is Admit for a connection that has shown a credential. The node catches up before it refuses, since the token may be new.
 func (f *Frontend) admitJob(conn *wire.Conn) (*Caller, error) {
 	job, ok := conn.Job()
@@ -81,7 +94,7 @@ func (f *Frontend) admitJob(conn *wire.Conn) (*Caller, error) {
 func (f *Frontend) tryAdmitJob(conn *wire.Conn, job *format.Job) (*Caller, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	err := f.tip.CheckToken(&job.Token, f.calendar())
+	err := f.checkToken(&job.Token)
 	if err == nil && f.Clock != nil && job.Token.Expires > f.calendar()+format.MaxTokenLife {
 		err = state.ErrTokenTooLong
 	}
@@ -158,7 +171,7 @@ func (f *Frontend) dismissJobs(isSuspect func(*format.TokenGrant) bool) {
 		}
 		why, isKnown := verdicts[t.Signature]
 		if !isKnown {
-			why = f.tip.CheckToken(t, f.calendar())
+			why = f.checkToken(t)
 			verdicts[t.Signature] = why
 		}
 		if why != nil {
