@@ -34,4 +34,4 @@ The node and that device are the same in both. Only the later nodes, and devices
 | Notice a copied folder by its inode | It would pass the scenario, which uses `cp`, and miss the snapshot of a virtual machine, which is how this happens. It would also stop every single node that was moved. |
 | A sole voter waits, at each start, for every administrator's device | This does end it, since one of those signed the growth. But no single node would then survive a reboot unattended. |
 
-None was taken, so `first-node-with-old-folder-serves-while-cut-off` stays an open bug. It needs a folder from a time when the node was the only voter: at the founding, or after a rebuild or a shrinking to one node.
+None was taken, so this is a limit, and `first-node-with-old-folder-serves-while-cut-off` demands what does hold. It needs a folder from a time when the node was the only voter: at the founding, or after a rebuild or a shrinking to one node.

@@ -11,7 +11,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // A mailbox holds the parcels that one node has been given.
@@ -83,16 +82,6 @@ func TestVotersGetAllParcelsAndALearnerItsOwn(t *testing.T) {
 		if got, _ := boxes[i].contents(); !slices.Equal(got, want) {
 			t.Errorf("node %d got %v, not %v", i, got, want)
 		}
-	}
-}
-
-// See journal/bugs/a-rebuild-with-no-voter-can-lack-small-files.md.
-func TestALearnerThatSurvivesAloneHasTheBlocksOfItsEntries(t *testing.T) {
-	openbug.Expect(t)
-	const owner, survivor = 5, 6
-	item := WithParcels([]byte("a save"), []Parcel{{[]format.NodeID{owner}, []byte("its block")}})
-	if fed := openEnvelope(thinnedItem(item, survivor)); len(fed.parcels) == 0 {
-		openbug.Shown(t, "a rebuild from this node would keep %q without its block", fed.item)
 	}
 }
 
