@@ -20,8 +20,9 @@ type draft struct {
 	state.Policy
 	before      *state.Policy
 	grants      []format.Grant
-	escrow      []format.Grant // of the new keys
-	rotate      bool           // every zone gets a new secret
+	escrow      []format.Grant  // of the new keys
+	rotate      bool            // every zone gets a new secret
+	breaking    []format.RuleID // zones whose keys get a break
 	newlyPurged []format.Hash
 	barring     []format.Hash
 	// repeatable says that making the same change again replaces every key. Grants that

@@ -124,7 +124,7 @@ func (d *differ) checkSymlinks(ctx context.Context, tags format.Path, infos ...*
 // unreadable reports a directory that cannot be compared, or returns any other error.
 func (d *differ) unreadable(difference Difference, err error) error {
 	switch {
-	case err == errNotReader:
+	case isNoReader(err):
 		difference.why = err
 	case errors.Is(err, ErrUnprotected) && !errors.Is(err, ErrTampering):
 		difference.why = ErrUnprotected
@@ -150,7 +150,7 @@ func (d *differ) entry(ctx context.Context, name string, tags format.Path, befor
 		if info != nil {
 			info.origin = originAt(tags)
 			info.Chain = chainAt(d.client.device.KnownPolicy(), tags)
-			info.Zone = zoneAt(d.client.device.KnownPolicy(), tags)
+			info.setZone(d.client.device.KnownPolicy(), tags[:max(len(tags)-1, 0)])
 		}
 	}
 	difference := Difference{Path: name, Before: before, After: after}

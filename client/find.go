@@ -88,13 +88,14 @@ func (c *Client) tagsAsSeen(ctx context.Context, seen Sighting, now format.Path)
 func isSighted(p *state.Policy, seen Sighting, from, to format.Path, info *Info) bool {
 	sameChain := info.Chain == seen.Chain || info.Chain == chainAt(p, from) // It may have lost its protection.
 	sameInside := p.Zone(from).ID == p.Zone(to).ID && p.Rule(from).Chain == p.Rule(to).Chain
-	return info.ID == seen.ID && info.Zone == seen.Zone && sameChain && (sameInside || !info.IsDir())
+	return info.ID == seen.ID && info.wasIn(seen.Zone) && sameChain && (sameInside || !info.IsDir())
 }
 
 // confirmRemoval returns ErrNotExist if a claim of a removal is true.
 func (c *Client) confirmRemoval(ctx context.Context, seen Sighting, from format.Path, claim *wire.Found) error {
 	policy := c.device.KnownPolicy()
-	sameZone := zoneAt(policy, claim.Path) == seen.Zone || len(claim.Path) == len(from) && claim.Path.Within(from)
+	zone := &policy.Rules[zoneAt(policy, claim.Path)]
+	sameZone := policy.MayHoldKeysOf(zone, format.RuleID(seen.Zone)) || len(claim.Path) == len(from) && claim.Path.Within(from)
 	if chainAt(policy, claim.Path) != chainAt(policy, from) || !sameZone {
 		return ErrUntraced
 	}

@@ -24,8 +24,8 @@ type Info struct {
 	// Chain numbers the protected directory that holds the entry, or is 0. Entries are one file
 	// only if this is the same too: colluding users can give any ID to an entry outside that directory.
 	Chain uint32
-	// Zone numbers the directory with its own readers whose keys encrypt the entry, and is 0 for the root. No entry
-	// changes its zone, so one with the same ID in another is a stranger's, and must be given none of this one's data.
+	// Zone numbers the directory with its own readers whose keys encrypt the entry, and is 0 for the root. An entry with
+	// the same ID in another zone is a stranger's, and must be given none of this one's data: see [Info.InSameZone].
 	Zone uint32
 	Mode fs.FileMode
 	Size int64
@@ -54,8 +54,9 @@ type Info struct {
 	ref          content.Ref
 	keyIsWrapped bool
 	wrapped      secret.WrappedKey
-	generation   *secret.KeySet // that ref's key was under
-	holdsLinks   bool           // a directory has a file with several names somewhere inside
+	generation   *secret.KeySet  // that ref's key was under
+	formerZones  []format.RuleID // which the entry may have been in, before a directory around it was made private
+	holdsLinks   bool            // a directory has a file with several names somewhere inside
 
 	// These tell why a block is absent: see absent.go.
 	origin      origin
@@ -103,6 +104,26 @@ func zoneAt(p *state.Policy, path format.Path) uint32 {
 		return 0
 	}
 	return uint32(p.Zone(path[:len(path)-1]).ID)
+}
+
+// setZone sets the Zone of an entry in a directory.
+func (i *Info) setZone(p *state.Policy, dir format.Path) {
+	zone := p.Zone(dir)
+	i.Zone = uint32(zone.ID)
+	i.formerZones = p.FormerZones(zone)
+}
+
+// InSameZone reports whether two readings can be of one entry, as far as their zones tell. An entry
+// changes its Zone only when [Client.MakePrivate] gives a directory around it readers of its own.
+func (i *Info) InSameZone(other *Info) bool {
+	if other.Epoch > i.Epoch {
+		i, other = other, i
+	}
+	return i.wasIn(other.Zone)
+}
+
+func (i *Info) wasIn(zone uint32) bool {
+	return i.Zone == zone || slices.Contains(i.formerZones, format.RuleID(zone))
 }
 
 // ZoneOf returns the [Info.Zone] that an entry at path has, by the policy that the device holds.

@@ -37,8 +37,13 @@ type keyring struct {
 
 var errNotReader = because(ErrPermission, "permission denied: not a reader of this directory")
 
+var errBeforeBreak = because(ErrPermission, "permission denied: that is from before a directory was made private, and this device or token came later")
+
+// isNoReader reports whether err says that the keys of a zone, or those of its past, are not for this device.
+func isNoReader(err error) bool { return err == errNotReader || err == errBeforeBreak }
+
 // lacksZone reports whether err says that a path leads into a zone whose keys are not for this device or job.
-func lacksZone(err error) bool { return err == errNotReader || err == errKeysNowShared }
+func lacksZone(err error) bool { return isNoReader(err) || err == errKeysNowShared }
 
 // mayRead reports whether a device is owed the keys of a zone.
 func mayRead(p *state.Policy, zone *format.Rule, d *format.Device) bool {
@@ -63,7 +68,27 @@ func (k *keyring) held(key *format.ZoneKey) *secret.Zone {
 
 // zone returns the keys of a zone, as of a policy or a later one.
 func (k *keyring) zone(ctx context.Context, p *state.Policy, zone *format.Rule) (*secret.Zone, error) {
-	key := p.NewestKey(zone.ID)
+	keys, err := k.chainTo(ctx, p, p.NewestKey(zone.ID))
+	if err != nil || !zone.IsUnfinished() {
+		return keys, err
+	}
+	return k.withChainTo(ctx, p, keys, &p.Keys[zone.Break.Former])
+}
+
+// withChainTo returns keys that also decrypt what is under an earlier one.
+func (k *keyring) withChainTo(ctx context.Context, p *state.Policy, keys *secret.Zone, earlier *format.ZoneKey) (*secret.Zone, error) {
+	if keys.Holds(earlier) {
+		return keys, nil
+	}
+	former, err := k.chainTo(ctx, p, earlier)
+	if err != nil {
+		return nil, err
+	}
+	return keys.With(former), nil
+}
+
+// chainTo returns the keys of a zone that include one of them.
+func (k *keyring) chainTo(ctx context.Context, p *state.Policy, key *format.ZoneKey) (*secret.Zone, error) {
 	if held := k.held(key); held != nil {
 		return held, nil
 	}
@@ -82,7 +107,7 @@ func (k *keyring) zone(ctx context.Context, p *state.Policy, zone *format.Rule) 
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.zones[zone.ID] = keys
+	k.zones[key.Zone] = keys
 	return keys, nil
 }
 
@@ -110,6 +135,9 @@ func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.ZoneKey
 	if !isReader(p, key.Zone, me) && !isReader(now, key.Zone, me) {
 		return nil, errNotReader
 	}
+	if k.token != nil && isWithheld(now, key) {
+		return nil, errBeforeBreak
+	}
 	if k.token != nil {
 		return k.findForJob(ctx, known, now, key)
 	}
@@ -128,6 +156,8 @@ func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.ZoneKey
 		return keys, nil
 	case broken != nil:
 		return nil, broken
+	case isWithheld(now, key) && !now.Administers(me):
+		return nil, errBeforeBreak
 	case now.Rules[key.Zone].Removed && !now.Administers(me) && !isReader(p, key.Zone, me):
 		return nil, errNotReader // only administrators are still granted its keys
 	}
@@ -135,7 +165,13 @@ func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.ZoneKey
 }
 
 func isReader(p *state.Policy, zone format.RuleID, id format.DeviceID) bool {
-	return int(id) < len(p.Devices) && mayRead(p, &p.Rules[zone], &p.Devices[id])
+	return int(id) < len(p.Devices) && p.Rules[zone].Readers != nil && mayRead(p, &p.Rules[zone], &p.Devices[id])
+}
+
+// isWithheld reports whether a key is from before a break, and no present entry needs it. Only administrators are still granted it.
+func isWithheld(p *state.Policy, key *format.ZoneKey) bool {
+	b := p.Rules[key.Zone].Break
+	return b != nil && key.ID < b.Since && !(b.Unfinished && key.ID == b.Former)
 }
 
 // reach returns the keys of key's zone, or nil if the known secrets do not lead to key.
@@ -146,7 +182,7 @@ func reach(known secret.Set, p *state.Policy, key *format.ZoneKey) (*secret.Zone
 	}
 	for _, newest := range slices.Backward(p.Keys) {
 		if s, ok := known[newest.Check]; ok && newest.Zone == key.Zone {
-			return secret.NewZone(p.FS, p.Keys[:newest.ID+1], s, ends...)
+			return secret.NewZoneWithBreak(p.FS, p.Keys[:newest.ID+1], p.Rules[key.Zone].Break, s, ends...)
 		}
 	}
 	return nil, nil

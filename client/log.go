@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -73,6 +74,8 @@ type Log struct {
 
 	// Each sets Horizon to where the history ends, or 0 if none of it has expired.
 	Horizon uint64
+	// Each sets Hidden to the epoch of the version at which it stopped, if that is kept from this device by [Client.HidePast].
+	Hidden uint64
 	// Each lists in Unproven, newest first, the stretches that it did not read
 	// though the path was empty: servers could leave out a file that came and
 	// went in one. Those in which this device was kept from reading the path's directory
@@ -96,7 +99,7 @@ const shortStretch = 4096
 // Each calls visit with each version, newest first, until it returns false.
 // Servers can invent none, and can hide none of a file that they show at all.
 func (l *Log) Each(ctx context.Context, visit func(Version) bool) error {
-	l.Horizon = 0
+	l.Horizon, l.Hidden = 0, 0
 	l.Unproven = nil
 	now, err := l.client.fresh().query(ctx, l.path, format.Query{Kind: format.Stat}, device.ReadRequest{})
 	if err == nil && len(now.tags) == 0 {
@@ -133,11 +136,14 @@ func (l *Log) eachEra(ctx context.Context, era answer, visit func(Version) bool)
 		if err != nil && !lacksZone(err) {
 			return err
 		}
+		era.epoch = began + 1 // the amendment's own epoch can hold changes under both tags
+		if isReadable && slices.Equal(era.tags, at.tags) {
+			era.epoch = began // an inherited zone has ended
+		}
 		isReadable = err == nil
 		policy = before
 		era.tags = at.tags
 		era.zone = at.zone
-		era.epoch = began + 1 // the amendment's own epoch can hold changes under both tags
 	}
 }
 
@@ -197,9 +203,13 @@ func (l *Log) eachSince(ctx context.Context, era *answer, began uint64, visit fu
 		if step.Last && step.Size > 1 {
 			l.Horizon = step.Size
 		}
-		for _, v := range versionsOf(era, step) {
-			if !visit(v) {
+		for v, err := range l.versionsOf(ctx, era, step) {
+			if isNoReader(err) {
+				l.Horizon, l.Hidden = 0, v.Epoch
 				return false, nil
+			}
+			if err != nil || !visit(v) {
+				return false, err
 			}
 		}
 		if step.Last {
@@ -210,25 +220,42 @@ func (l *Log) eachSince(ctx context.Context, era *answer, began uint64, visit fu
 	return true, nil
 }
 
-func versionsOf(now *answer, step *device.TraceStep) (versions []Version) {
-	add := func(e Event, child *state.Child) {
-		v := Version{Event: e, tags: now.tags}
-		if d := now.decoder; child != nil {
-			d.epoch = e.Epoch
-			v.Info = new(d.info(now.name, &child.Entry, child.Tree))
-			v.Info.origin = originAt(now.tags)
+// versionsOf yields those of a step, newest first. One that this device cannot decrypt comes with an error.
+func (l *Log) versionsOf(ctx context.Context, now *answer, step *device.TraceStep) iter.Seq2[Version, error] {
+	return func(yield func(Version, error) bool) {
+		for _, r := range slices.Backward(step.Revisions) {
+			u := &r.By.Update
+			v, err := l.version(ctx, now, eventBy(now.policy, u.Changes[r.Change].Action, r.By, step.UnchangedSince), r.Child)
+			v.Fenced = len(u.Fences) > 0
+			v.Locked = len(u.Fences) > 0 && !u.OnlyLeases
+			v.cause = new(u.Changes[r.Change])
+			if !yield(v, err) {
+				return
+			}
 		}
-		versions = append(versions, v)
+		if oldest := step.Before.Child; step.Last && oldest != nil {
+			yield(l.version(ctx, now, newEvent(now.policy, "", oldest.Entry.Writer(), oldest.Entry.Ctime, step.Size), oldest))
+		}
 	}
-	for _, r := range slices.Backward(step.Revisions) {
-		u := &r.By.Update
-		add(eventBy(now.policy, u.Changes[r.Change].Action, r.By, step.UnchangedSince), r.Child)
-		versions[len(versions)-1].Fenced = len(u.Fences) > 0
-		versions[len(versions)-1].Locked = len(u.Fences) > 0 && !u.OnlyLeases
-		versions[len(versions)-1].cause = new(u.Changes[r.Change])
+}
+
+func (l *Log) version(ctx context.Context, now *answer, event Event, child *state.Child) (v Version, err error) {
+	v = Version{Event: event, tags: now.tags}
+	if child == nil {
+		return v, nil
 	}
-	if oldest := step.Before.Child; step.Last && oldest != nil {
-		add(newEvent(now.policy, "", oldest.Entry.Writer(), oldest.Entry.Ctime, step.Size), oldest)
+	e, d := child.Entry, now.decoder
+	d.epoch = event.Epoch
+	keys, err := l.client.keys.keysForOld(ctx, now.policy, d.zone, now.tags, &e)
+	switch present := &now.Entry; {
+	case err == nil:
+		d.zone = keys
+	case isNoReader(err) && now.Status == format.OK && present.Version == e.Version: // it has been encrypted again since
+		e.Xattrs, e.Content.Secret = present.Xattrs, present.Content.Secret
+	default:
+		return v, err
 	}
-	return versions
+	v.Info = new(d.info(now.name, &e, child.Tree))
+	v.Info.origin = originAt(now.tags)
+	return v, nil
 }

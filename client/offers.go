@@ -44,7 +44,7 @@ func (b *offerBook) record(p *state.Policy, d device.Draft) error {
 	}
 	for _, g := range d.Grants {
 		zone := keys[g.Key].Zone
-		if int(zone) >= len(p.Rules) || p.Rules[zone].Removed || isReader(p, zone, g.Device) {
+		if int(zone) >= len(p.Rules) || p.Rules[zone].Readers == nil || p.Rules[zone].Removed || isReader(p, zone, g.Device) {
 			continue
 		}
 		// If the grant is of a new key, that leads to the present one.

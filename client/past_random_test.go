@@ -66,7 +66,7 @@ func TestThePastUnderRandomRules(t *testing.T) {
 			for _, dir := range pastDirs {
 				m.apply(client.Mkdir(dir, none))
 			}
-			steps := []func(){m.write, m.write, m.write, m.write, m.move, m.move, m.move, m.changeRule, m.changeQuota, m.snapshot, m.restore, m.purge}
+			steps := []func(){m.write, m.write, m.write, m.write, m.move, m.move, m.move, m.changeRule, m.makePrivate, m.changeQuota, m.snapshot, m.restore, m.purge}
 			const length = 90
 			expiry := m.IntN(length)
 			for i := range length {
@@ -144,6 +144,45 @@ func (m *pastModel) changeRule() {
 	m.ok(err)
 	m.rules[rule.Path] = rule
 	m.checkSnapshots()
+}
+
+// makePrivate then has a newcomer read all that is public, and try every snapshot.
+func (m *pastModel) makePrivate() {
+	dir := m.dir()
+	rule := m.rules[dir]
+	if rule.Readers != nil || m.IntN(2) == 0 {
+		return
+	}
+	m.t.Log("make private", dir)
+	hidden, err := m.tryPrivate(m.ctx, dir, "alice")
+	isInside := func(name string) bool { return path.Dir(name) == dir }
+	isLinkedOut := slices.ContainsFunc(slices.Collect(maps.Keys(m.now)), func(name string) bool {
+		return !isInside(name) && m.now.anyName(m.now[name].id, isInside)
+	})
+	if isLinkedOut {
+		m.is(err, client.ErrCrossZone)
+		return
+	}
+	m.ok(err)
+	m.rules[dir] = client.Rule{Path: dir, Readers: who("alice"), Writers: who("alice"), Protected: rule.Protected, Scratch: rule.Scratch}
+	if after := m.readTree(); !maps.Equal(after, m.now) {
+		m.t.Fatalf("the tree is %v, and was %v", after, m.now)
+	}
+	m.checkSnapshots()
+	name := fmt.Sprint("late", m.Uint32())
+	late := enrolDevice(m.cluster, m.user, name, name)
+	defer m.cluster.CloseClient(name)
+	for name, file := range m.now {
+		if m.rules[path.Dir(name)].Readers == nil {
+			late.reads(name, file.text)
+		}
+	}
+	for _, s := range m.snapshots {
+		hadFiles := s.rules[dir].Readers == nil && slices.ContainsFunc(slices.Collect(maps.Keys(s.tree)), isInside)
+		if _, err := late.ViewAt(m.ctx, s.view.Epoch()); hadFiles || hidden != nil {
+			m.is(err, client.ErrPermission)
+		}
+	}
 }
 
 func (m *pastModel) changeQuota() {

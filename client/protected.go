@@ -28,7 +28,7 @@ func (c *Client) checkNames(ctx context.Context, size uint64, path format.Path) 
 			return err
 		}
 		zone, err := c.keys.zone(ctx, reading.Policy, reading.Policy.Zone(path[:i]))
-		if err == errNotReader {
+		if isNoReader(err) {
 			return nil
 		}
 		if err != nil {

@@ -118,7 +118,7 @@ func (s *versionSearch) searchPath(ctx context.Context, path string) (err error)
 		if err == nil && a.Status == format.OK {
 			s.takeEntry(&a.Entry, size)
 		}
-		if err == errNotReader { // so this is no administrator's device, and only lists what it can
+		if isNoReader(err) { // so this is no administrator's device, and only lists what it can
 			return nil
 		}
 		return err

@@ -79,7 +79,7 @@ func (a *answer) refusal() error { return refusals[a.Status] }
 func (a *answer) entry() Info {
 	info := a.info(a.name, &a.Entry, a.Tree)
 	info.Chain = chainAt(a.policy, a.tags)
-	info.Zone = zoneAt(a.policy, a.tags)
+	info.setZone(a.policy, a.tags[:max(len(a.tags)-1, 0)])
 	info.origin = originAt(a.tags)
 	return info
 }
@@ -275,7 +275,8 @@ func (v *View) decodePage(ctx context.Context, path string, a *answer, each func
 		return false, err
 	}
 	chain := a.policy.Rule(a.tags).Chain
-	zone := uint32(a.policy.Zone(a.tags).ID)
+	var common Info
+	common.setZone(a.policy, a.tags)
 	var entry format.Entry
 	for i := range a.Children {
 		child := &a.Children[i]
@@ -296,7 +297,7 @@ func (v *View) decodePage(ctx context.Context, path string, a *answer, each func
 		}
 		info := inside.info(name, &entry, child.Tree)
 		info.Chain = chain
-		info.Zone = zone
+		info.Zone, info.formerZones = common.Zone, common.formerZones
 		info.origin = origin{a.tags, child.Tag.Name()}
 		if !each(info) {
 			return false, nil

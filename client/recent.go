@@ -40,7 +40,7 @@ func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes [
 		for _, n := range slices.Backward(e.Counted) {
 			for _, h := range slices.Backward(n.Structure.Update.Changes) {
 				// EnsureDir mostly finds its directory there, and changes nothing.
-				if n.Result.Status != format.OK || h.Action == format.Check || h.Action == format.EnsureDir {
+				if n.Result.Status != format.OK || h.Action == format.Check || h.Action == format.EnsureDir || h.Action == format.Reencrypt {
 					continue
 				}
 				if len(changes) >= limit {
@@ -92,7 +92,7 @@ func (s *pathDecrypter) decrypt(ctx context.Context, h *format.Change, tags form
 
 // isUnknowable reports whether an error means that an old entry is not to be had, however often one asks.
 func isUnknowable(err error) bool {
-	return err == errNotReader || errors.Is(err, ErrExpired) || errors.Is(err, ErrUnprotected) || errors.Is(err, device.ErrOutsideToken)
+	return isNoReader(err) || errors.Is(err, ErrExpired) || errors.Is(err, ErrUnprotected) || errors.Is(err, device.ErrOutsideToken)
 }
 
 // name tries the present policy, and then those on each side of the epoch,

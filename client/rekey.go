@@ -24,6 +24,7 @@ func (k *keyring) shareKeys(ctx context.Context, d *draft) error {
 		var err error
 		switch {
 		case zone.Readers == nil, isNew && zone.Removed:
+		case !isNew && d.before.Rules[i].Readers == nil: // see breakChain
 		case isNew:
 			readers, _, _ := d.readersOf(zone)
 			err = d.newKey(zone.ID, nil, readers)
@@ -61,13 +62,18 @@ func (d *draft) readersOf(zone *format.Rule) (readers, gained []*format.Device, 
 	return readers, gained, lost
 }
 
-// shareKey is shareKeys for one zone that exists already. A zone whose newest secret does
-// not lead to all the others gets a new one that does, which mends what a stolen key broke.
+// shareKey is shareKeys for one zone that exists already. A zone whose newest secret does not lead
+// to all the others since its break gets a new one that does, which mends what a stolen key broke.
 func (k *keyring) shareKey(ctx context.Context, d *draft, zone *format.Rule) error {
 	readers, gained, lost := d.readersOf(zone)
 	newest := d.before.NewestKey(zone.ID)
-	if newest == nil || !d.rotate && !lost && len(gained) == 0 {
+	isBreaking := slices.Contains(d.breaking, zone.ID)
+	appointed := d.appointedFor(zone)
+	if newest == nil || !d.rotate && !lost && !isBreaking && len(gained) == 0 && len(appointed) == 0 {
 		return nil
+	}
+	if err := d.checkNewReaders(zone, gained); err != nil {
+		return err
 	}
 	known, err := k.allSecrets(ctx, d, zone.ID)
 	if zone.Removed && errors.Is(err, errNotGranted) {
@@ -76,12 +82,20 @@ func (k *keyring) shareKey(ctx context.Context, d *draft, zone *format.Rule) err
 	if err != nil {
 		return err
 	}
-	ends := known.Follow(d.before.Keys, zone.ID)
+	if err := d.grantThePast(known, zone, appointed); err != nil {
+		return err
+	}
+	ends := known.Follow(d.before.Keys[chainStart(zone):], zone.ID)
 	s, hasNewest := known[newest.Check]
 	if d.rotate || lost || !hasNewest || len(ends) > 1 {
-		return d.newKey(zone.ID, ends, readers)
+		err = d.newKey(zone.ID, d.withTagKey(known, zone, ends), readers)
+	} else {
+		err = d.grant(s, newest.ID, gained)
 	}
-	return d.grant(s, newest.ID, gained)
+	if err != nil || !isBreaking {
+		return err
+	}
+	return d.breakChain(known, zone, readers)
 }
 
 // allSecrets returns every secret of a zone that this device can get. It fails if it

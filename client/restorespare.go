@@ -30,7 +30,7 @@ func (p *restorePlan) omit(name string, old *Info, why error) {
 		return
 	}
 	p.lacking = append(p.lacking, omission{old, why})
-	mayComeBack := why == errNotReader || why == errNotStored || why == errBarred || isByPolicy(why)
+	mayComeBack := isNoReader(why) || why == errNotStored || why == errBarred || isByPolicy(why)
 	p.removesNothing = p.removesNothing || mayComeBack || why == ErrUnprotected
 }
 

@@ -42,7 +42,7 @@ type Rule struct {
 }
 
 // SetRule gives a directory a rule, or replaces the one it has. Only an empty
-// directory can become a zone or protected, or cease to be a zone. If someone is
+// directory can become a zone or protected, or cease to be a zone, but see [Client.MakePrivate]. If someone is
 // no longer a reader, the zone gets a new key, and they are no longer a writer
 // anywhere in it. For administrators.
 func (c *Client) SetRule(ctx context.Context, rule Rule) error {
@@ -56,6 +56,13 @@ func (c *Client) SetRule(ctx context.Context, rule Rule) error {
 // If the directory has none, exists is false. The result takes effect only on the policy that it was made
 // from: if another administrator gets in first, change is called again. It must not call c.
 func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *Rule, exists bool) error) error {
+	return c.changeRule(ctx, dir, change, func(_ context.Context, d *draft, next format.Rule, protected bool) error {
+		return d.putRule(next, protected)
+	})
+}
+
+// changeRule has put enter the changed rule into the draft.
+func (c *Client) changeRule(ctx context.Context, dir string, change func(*Rule, bool) error, put func(context.Context, *draft, format.Rule, bool) error) error {
 	return c.editAsAdmin(ctx, "set rule", dir, func(d *draft) error {
 		at, err := c.keys.locate(ctx, d.before, dir)
 		if err != nil {
@@ -89,10 +96,10 @@ func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *R
 				return err
 			}
 		}
-		if err := d.putRule(next, rule.Protected); err != nil {
+		if err := put(ctx, d, next, rule.Protected); err != nil {
 			return err
 		}
-		if old != nil && !old.Removed && old.Readers != nil {
+		if old != nil && !old.Removed && d.before.Rules[old.ID].Readers != nil {
 			d.dropLostReaders(old)
 		}
 		return nil
@@ -309,7 +316,7 @@ func (c *Client) spellAt(ctx context.Context, p *state.Policy, tags format.Path,
 			if opened, err := zone.DecryptName(reading.Found[0].Entry.Name, tag); err == nil {
 				name = opened
 			}
-		} else if err != errNotReader {
+		} else if !isNoReader(err) {
 			return "", err
 		}
 		spelt = path.Join(spelt, name)

@@ -218,6 +218,9 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 	if t.grant.Unattended, err = spec.Confirm.isUnattended(p, c.keys.home); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(zonesOfToken(p, &t.grant), (*format.Rule).IsUnfinished) {
+		return nil, errUnfinished
+	}
 	t.grant.Signature = c.key.Sign(t.grant.Claim(p.FS))
 	t.secrets, err = c.keys.wrapForToken(ctx, p, &t.grant)
 	if len(t.secrets) > format.MaxTokenKeys {

@@ -63,6 +63,9 @@ func (k *keyring) wrapForToken(ctx context.Context, p *state.Policy, t *format.T
 		if !zone.LeadsToFirst() {
 			sets = append(sets, zone.First())
 		}
+		if rule.IsUnfinished() { // no token is made for such a zone, so this one was given those keys before
+			sets = append(sets, zone.Generation(rule.Break.Former))
+		}
 		for _, keys := range sets {
 			wrapped, err := keys.Secret().Grant(keys.ID(), holder)
 			if err == nil && int(keys.ID()) < len(p.Keys) { // the maker may have chosen an unusable key, or be no reader of a later one
@@ -237,7 +240,9 @@ func (c *Client) sendTokenKeys(ctx context.Context, p *state.Policy, tokens []fo
 // findForJob is find for a key that the token did not come with.
 func (k *keyring) findForJob(caller context.Context, known secret.Set, p *state.Policy, key *format.ZoneKey) (*secret.Zone, error) {
 	t := &k.token.grant
-	if !needsZone(p, t, &p.Rules[key.Zone]) || p.Rules[key.Zone].Removed {
+	isFormer := func(zone *format.Rule) bool { return zone.IsUnfinished() && zone.Break.Former == key.ID }
+	isNeeded := needsZone(p, t, &p.Rules[key.Zone]) || slices.ContainsFunc(zonesOfToken(p, t), isFormer)
+	if !isNeeded || p.Rules[key.Zone].Removed {
 		return nil, errNotReader
 	}
 	// With SettleFirst, the caller's context would wait for the very update that needs the key.

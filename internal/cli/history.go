@@ -121,6 +121,9 @@ func (a *app) printLog(ctx context.Context, log *client.Log, name string, limit 
 	} else if log.Horizon > 0 {
 		a.say("forkguard: history before epoch %d has expired", log.Horizon)
 	}
+	if log.Hidden > 0 {
+		a.say("forkguard: history up to epoch %d is from before a directory was made private, and this device came later", log.Hidden)
+	}
 	if lines == 0 {
 		return &client.Error{Op: "log", Path: name, Kind: client.ErrNotExist}
 	}

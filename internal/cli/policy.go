@@ -298,7 +298,8 @@ func newRuleSet(a *app) *cobra.Command {
 		"rule set /docs --writers @editors,bob\n  forkguard rule set /keys --readers @release --protected", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
 			flags := cmd.Flags()
-			return c.ChangeRule(ctx, remote(args[0]), func(rule *client.Rule, exists bool) error {
+			dir := remote(args[0])
+			hidden, err := c.MakePrivate(ctx, dir, func(rule *client.Rule, exists bool) error {
 				if !exists && !flags.Changed("writers") && !flags.Changed("readers") {
 					return usagef("a new rule needs --writers or --readers")
 				}
@@ -318,14 +319,21 @@ func newRuleSet(a *app) *cobra.Command {
 				}
 				return nil
 			})
+			a.sayHiddenPast(dir, hidden)
+			return err
 		})
 	cmd.Long = `Set the rule for all that is inside a directory, down to the next rule. Lists hold
 users, @groups and "everyone". What is left out stays as it was; in a new rule the
 writers are the readers, unless given. Whoever is taken out of the readers is taken
 out of the writers too, here and in the rules inside.
 
-A directory must be empty to get its own readers or to become protected. It then
-cannot be moved or removed while it has the rule, nor can those above it.`
+If a directory that has or had files gets readers of its own, its past is hidden from
+every device that is enrolled later, but for administrators'. So is all other past that
+had the same keys, and each entry under those keys is encrypted again, with no upload.
+Others go on working meanwhile. If that is interrupted, repeat the command.
+
+A directory must be empty to become protected. It cannot be moved or removed while it
+has a rule, nor can those above it.`
 	cmd.Flags().StringSliceVar(&given.Writers, "writers", nil, "`who` may change what is inside")
 	cmd.Flags().StringSliceVar(&given.Readers, "readers", nil, "`who`, beside the administrators, gets its keys")
 	// For its gain, and why it is off, see Protected in client.Rule.

@@ -24,7 +24,7 @@ func isSameEntry(a, b *client.Info) bool {
 	if a.ID == 0 || b.ID == 0 {
 		return inode(a) == inode(b)
 	}
-	return a.ID == b.ID && a.Zone == b.Zone
+	return a.ID == b.ID && a.InSameZone(b)
 }
 
 // isMissing reports whether err is a verified answer that nothing is at a path.

@@ -84,7 +84,7 @@ func (f *fileSystem) nodesOf(info *client.Info) (nodes []*node) {
 		}
 	}
 	for _, n := range candidates {
-		sameEnclosure := n.info.Zone == info.Zone && n.info.Chain == info.Chain
+		sameEnclosure := n.info.InSameZone(info) && n.info.Chain == info.Chain
 		if sameEnclosure && n.info.IsDir() == info.IsDir() && !n.gone {
 			nodes = append(nodes, n)
 		}

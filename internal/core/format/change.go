@@ -23,6 +23,7 @@ const (
 	RemoveTree  // anything, with all that it holds
 	Check       // change nothing, but refuse the update unless the condition holds
 	HardLink    // give a file or a symlink one more name
+	Reencrypt   // put an entry under other keys, and change nothing that its readers see
 	actions
 )
 
@@ -62,6 +63,8 @@ type Change struct {
 	Content Content
 	// At, unless 0, stands for the update's time in all that this change does.
 	At int64
+	// Replaced is for Reencrypt, which has only a Name, a Content.Secret and Attr.Xattrs. Each may be empty.
+	Replaced Replaced
 }
 
 // hasAt is added to the written condition of a change whose At follows.
@@ -89,6 +92,9 @@ func (h *Change) Code(c *codec.Coder) {
 	h.codeCondition(c)
 	if h.Action >= actions || h.If >= conditions {
 		c.Fail("unknown change")
+	}
+	if h.Action == Reencrypt {
+		h.codeReencryption(c)
 	}
 	if h.If >= IfVersion {
 		codec.Uint(c, &h.Stamp)

@@ -140,12 +140,14 @@ type Rule struct {
 	// Scratch means that the contents of files are not kept once they have been replaced
 	// or removed. It is never cleared, so the rules show whether any file may be scratch.
 	Scratch bool
+	Break   *KeyBreak // nil if each key of the zone leads to all before it
 }
 
 // The flags of a Rule.
 const (
 	ruleRemoved = 1 << iota
 	ruleScratch
+	ruleHasBreak
 )
 
 func (r *Rule) Code(c *codec.Coder) {
@@ -162,13 +164,23 @@ func (r *Rule) Code(c *codec.Coder) {
 	if r.Scratch {
 		flags |= ruleScratch
 	}
+	if r.Break != nil {
+		flags |= ruleHasBreak
+	}
 	codec.Uint(c, &flags)
-	if flags > ruleRemoved|ruleScratch {
+	if flags > ruleRemoved|ruleScratch|ruleHasBreak {
 		c.Fail("bad flags of a rule")
 	}
 	if c.Reading() {
 		r.Removed = flags&ruleRemoved != 0
 		r.Scratch = flags&ruleScratch != 0
+		r.Break = nil
+	}
+	if flags&ruleHasBreak != 0 {
+		if c.Reading() {
+			r.Break = new(KeyBreak)
+		}
+		r.Break.Code(c)
 	}
 }
 
@@ -232,7 +244,7 @@ const (
 	ApplyZones         = 5 // nodes can have zones, and rules can be scratch
 	ApplyTokens        = 6 // users can make tokens, and jobs work under them
 	ApplyBars          = 7 // a purge bars its roots first, and a job may do only what its token's maker may
-	ApplyLeavers       = 8 // revoking a user ends his rights for good
+	ApplyLeavers       = 8 // keys can have a break, by which a directory with entries becomes a zone
 	ApplyVersion       = ApplyLeavers
 )
 

@@ -149,7 +149,7 @@ func (p *Policy) edit(e *format.Edits) error {
 	// An update made before these must be made again. As it is void, not refused,
 	// those behind it are too, and keep their order.
 	outdates := func(r format.Rule) bool {
-		return r.Removed && r.Readers != nil || r.Chain > 0 && int(r.ID) >= len(p.Rules) || p.mayEndScratch(&r)
+		return r.Removed && r.Readers != nil || r.Chain > 0 && int(r.ID) >= len(p.Rules) || p.mayEndScratch(&r) || p.changesBreak(&r)
 	}
 	if len(e.Keys) > 0 || len(e.Barred) > 0 || slices.ContainsFunc(e.Rules, outdates) {
 		p.KeyVersion++
@@ -167,7 +167,7 @@ func (p *Policy) edit(e *format.Edits) error {
 		}),
 		upsert(&p.Rules, e.Rules, "rule", func(old, r *format.Rule) (uint32, bool) {
 			return uint32(r.ID), r.Chain <= format.MaxProtected && (old == nil || !old.Removed && (r.Scratch || !old.Scratch) &&
-				slices.Equal(old.Path, r.Path) && old.Chain == r.Chain && (old.Readers == nil) == (r.Readers == nil))
+				slices.Equal(old.Path, r.Path) && old.Chain == r.Chain && mayChangeKeys(old, r))
 		}),
 		upsert(&p.Keys, e.Keys, "key", func(old, k *format.ZoneKey) (uint32, bool) {
 			return uint32(k.ID), old == nil && int(k.Zone) < len(p.Rules)
@@ -287,6 +287,9 @@ func (p *Policy) checkRules() error {
 			return errors.New("two protected directories have one chain")
 		}
 		used[r.Chain] = true
+		if err := p.checkBreak(r); err != nil && !r.Removed {
+			return err
+		}
 		switch {
 		case r.Removed:
 		case r.Readers != nil && p.NewestKey(r.ID) == nil:

@@ -43,7 +43,7 @@ func (e *EpochBuilder) announce(s *format.Structure) format.Status {
 		return format.Invalid
 	case a.Move == 0 && a.Length == 0 && e.Policy.Administers(s.Device):
 		turn.Epoch = turn.Until
-	case !e.Policy.MayWrite(s.Device, r):
+	case !e.Policy.mayLink(s.Device, r):
 		return format.Denied
 	case a.Move != 0:
 		return e.requeue(r, s.Device, a.Move)

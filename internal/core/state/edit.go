@@ -126,6 +126,9 @@ func (ed *editor) change(c *format.Change) format.Status {
 	if !ed.policy.tokenAllows(ed.token, c) {
 		return format.Denied
 	}
+	if c.Action == format.Reencrypt {
+		return ed.reencrypt(c)
+	}
 	leaf, status := ed.find(c.Path)
 	if status != format.OK {
 		return status
@@ -165,8 +168,7 @@ func (ed *editor) change(c *format.Change) format.Status {
 	return ed.remove(c, leaf, &entry)
 }
 
-// permit checks that the update may write at path. One that writes in a
-// protected directory writes nowhere else, so that its link tells all.
+// permit checks that the update may write at path.
 func (ed *editor) permit(path format.Path) format.Status {
 	parent, _ := split(path)
 	rule := ed.policy.Rule(parent)
@@ -177,6 +179,12 @@ func (ed *editor) permit(path format.Path) format.Status {
 	if !ed.policy.MayWrite(writer, rule) || !tokenWrites(ed.token, path, rule) {
 		return format.Denied
 	}
+	return ed.confine(rule)
+}
+
+// confine notes that the update writes under a rule. One that writes in a
+// protected directory writes nowhere else, so that its link tells all.
+func (ed *editor) confine(rule *format.Rule) format.Status {
 	if rule.Chain == 0 {
 		rule = nil
 	}

@@ -343,7 +343,7 @@ func (ed *editor) recount(trie *merkle.Node, id format.Stamp, path format.Path, 
 // name that the change does not mention.
 func MayReachOtherNames(c *format.Change) bool {
 	switch c.Action {
-	case format.Check, format.MakeDir, format.EnsureDir, format.RemoveDir:
+	case format.Check, format.MakeDir, format.EnsureDir, format.RemoveDir, format.Reencrypt:
 		return false
 	}
 	return c.If != format.IfAbsent

@@ -72,8 +72,12 @@ func (x *search) change(c *format.Change) {
 			return
 		}
 	}
+	mayChange := x.Policy.MayWrite
+	if c.Action == format.Reencrypt {
+		mayChange = x.Policy.mayReencrypt
+	}
 	for _, path := range [...]format.Path{c.Path, c.To} {
-		if len(path) > 0 && x.Policy.MayWrite(x.by.Principal(), x.Policy.Rule(path[:len(path)-1])) {
+		if len(path) > 0 && mayChange(x.by.Principal(), x.Policy.Rule(path[:len(path)-1])) {
 			x.changed = changedPath{action: c.Action, path: path}
 			x.leases(format.SharedLease, path)
 			x.changed = changedPath{}

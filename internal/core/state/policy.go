@@ -18,7 +18,7 @@ type Policy struct {
 	FS         format.Hash
 	Hash       format.Hash // of the last amendment
 	Number     uint64      // of the last amendment
-	KeyVersion uint32      // rises whenever the keys for some path change, it becomes protected, it may cease to be scratch, or roots are barred
+	KeyVersion uint32      // rises whenever the keys for some path change, it becomes protected, it may cease to be scratch, its break changes, or roots are barred
 
 	Settings format.Settings
 	Nodes    []format.Node
@@ -194,7 +194,7 @@ func (p *Policy) AcceptsTip(r *format.Rule, tip *format.PlacedLink) bool {
 	if tip == nil {
 		return r.Anchor == format.Hash{}
 	}
-	return tip.Hash() == r.Anchor || tip.Rule == r.ID && p.MayWrite(tip.Device, r) &&
+	return tip.Hash() == r.Anchor || tip.Rule == r.ID && p.mayLink(tip.Device, r) &&
 		p.Devices[tip.Device].Key.Signed(p.LinkClaim(&tip.ChainLink), tip.Signature)
 }
 

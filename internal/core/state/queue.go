@@ -16,7 +16,7 @@ func queueTag(r format.RuleID) format.Tag { return recordTag('q', uint32(r), 0) 
 // Queue returns the writers who have joined a chain's queue. Some places may have lapsed.
 func (s *State) Queue(w *merkle.Walk, r *format.Rule) (q format.Queue) {
 	s.record(w, queueTag(r.ID), &q)
-	return slices.DeleteFunc(q, func(waiter format.Waiter) bool { return !s.Policy.MayWrite(waiter.Device, r) })
+	return slices.DeleteFunc(q, func(waiter format.Waiter) bool { return !s.Policy.mayLink(waiter.Device, r) })
 }
 
 func (e *EpochBuilder) setQueue(r *format.Rule, q format.Queue) {

@@ -47,7 +47,7 @@ func changesNames(h format.Change) bool {
 	switch h.Action {
 	case format.WriteFile:
 		return h.Content.Size > maxRecorded // it may be a copy, which gives contents a name, and cannot be made again
-	case format.MakeDir, format.EnsureDir, format.SetAttr, format.Check:
+	case format.MakeDir, format.EnsureDir, format.SetAttr, format.Check, format.Reencrypt:
 		return false
 	}
 	return true // a symlink, too, takes the name from a file

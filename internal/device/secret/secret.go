@@ -3,6 +3,7 @@
 // A zone is a directory with its own readers. It has a chain of secrets: each
 // new one encrypts the one before, so whoever is granted the newest can read
 // everything, and whoever is left with an old one can read nothing newer.
+// A break in the chain keeps what is older from those who come later.
 // docs/keys.md gives the exact formats.
 package secret
 
@@ -57,7 +58,8 @@ func newAEAD(key []byte) cipher.AEAD {
 
 func (s Secret) aead(purpose string) cipher.AEAD { return newAEAD(s.derive(purpose)) }
 
-func (s Secret) check() format.Hash { return format.Sum(format.DomainKeyCheck, s[:]) }
+// Check returns what the policy knows s by.
+func (s Secret) Check() format.Hash { return format.Sum(format.DomainKeyCheck, s[:]) }
 
 // MaxEarlier is how many secrets fit in a key's Previous.
 const MaxEarlier = 7
@@ -73,7 +75,7 @@ func (s Secret) PolicyRecord(id format.KeyID, zone format.RuleID, previous *Zone
 // AnnounceAfter returns a record of s that holds earlier secrets of its zone. That is
 // usually just the last one. It takes more to mend a broken chain.
 func (s Secret) AnnounceAfter(id format.KeyID, zone format.RuleID, earlier []Secret) format.ZoneKey {
-	return format.ZoneKey{ID: id, Zone: zone, Check: s.check(), Previous: s.sealEarlier(earlier)}
+	return format.ZoneKey{ID: id, Zone: zone, Check: s.Check(), Previous: s.sealEarlier(earlier)}
 }
 
 func (s Secret) sealEarlier(secrets []Secret) []byte {
@@ -101,7 +103,7 @@ type Set map[format.Hash]Secret
 // Add puts secrets into the set.
 func (set Set) Add(secrets ...Secret) {
 	for _, s := range secrets {
-		set[s.check()] = s
+		set[s.Check()] = s
 	}
 }
 
@@ -127,7 +129,7 @@ func (set Set) Follow(keys []format.ZoneKey, zone format.RuleID) (ends []Secret)
 
 // matching returns raw as a secret if it is the one that key announces.
 func matching(key *format.ZoneKey, raw []byte) (Secret, bool) {
-	if len(raw) != len(Secret{}) || Secret(raw).check() != key.Check {
+	if len(raw) != len(Secret{}) || Secret(raw).Check() != key.Check {
 		return Secret{}, false
 	}
 	return Secret(raw), true

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -29,9 +30,14 @@ type Zone struct {
 	newest       *KeySet
 	generations  map[format.KeyID]*KeySet
 	leadsToFirst bool
+	tagger       *tagger
+	former       *Zone // decrypts what no generation does; nil for none
+}
 
+// A tagger is keyed once for a zone, so that tags outlive rotations.
+type tagger struct {
 	mu      sync.Mutex
-	tagger  hash.Hash // keyed by the first secret, so that tags outlive rotations
+	mac     hash.Hash
 	scratch []byte
 }
 
@@ -49,7 +55,7 @@ type KeySet struct {
 }
 
 func newKeySet(fs format.Hash, key *format.ZoneKey, s Secret) *KeySet {
-	g := &KeySet{id: key.ID, secret: s, check: s.check()}
+	g := &KeySet{id: key.ID, secret: s, check: s.Check()}
 	g.context = binary.BigEndian.AppendUint32(fs[:], uint32(key.Zone))
 	g.context = binary.BigEndian.AppendUint32(g.context, uint32(key.ID))
 	g.names = sync.OnceValue(func() *sivKey { return g.siv("names") })
@@ -77,49 +83,86 @@ func (g *KeySet) siv(purpose string) *sivKey {
 // more secrets, in the file system fs. Keys of other zones are skipped. It fails unless
 // it reaches the zone's first key, or every name would get another tag.
 func NewZone(fs format.Hash, keys []format.ZoneKey, s Secret, more ...Secret) (*Zone, error) {
+	return NewZoneWithBreak(fs, keys, nil, s, more...)
+}
+
+// NewZoneWithBreak is NewZone for a zone whose keys may have a break. It is then enough to reach the key of the tags.
+func NewZoneWithBreak(fs format.Hash, keys []format.ZoneKey, b *format.KeyBreak, s Secret, more ...Secret) (*Zone, error) {
 	last := &keys[len(keys)-1]
-	known := Set{last.Check: s}
-	known.Follow(keys, last.Zone)
-	first := slices.IndexFunc(keys, func(key format.ZoneKey) bool { return key.Zone == last.Zone })
-	z := &Zone{generations: map[format.KeyID]*KeySet{}}
-	_, z.leadsToFirst = known[keys[first].Check]
+	fromNewest := Set{last.Check: s}
+	fromNewest.Follow(keys, last.Zone)
+	known := maps.Clone(fromNewest)
 	known.Add(more...)
 	known.Follow(keys, last.Zone)
+	tagKey, hasTags := known.TagKey(fs, keys, last.Zone, b)
+	if !hasTags {
+		return nil, fmt.Errorf("key %d of the policy does not lead to its directory's first: %w", last.ID, ErrGarbled)
+	}
+	z := &Zone{generations: map[format.KeyID]*KeySet{}, tagger: &tagger{mac: hmac.New(sha256.New, tagKey[:])}}
 	for i := range keys {
 		key := &keys[i]
 		found, isKnown := known[key.Check]
-		switch {
-		case key.Zone != last.Zone:
-		case isKnown:
-			z.newest = newKeySet(fs, key, found)
-			z.generations[key.ID] = z.newest
-			if z.tagger == nil {
-				z.first = z.newest
-				z.tagger = hmac.New(sha256.New, z.newest.derive("tags", keySize))
-			}
-		case z.tagger == nil:
-			return nil, fmt.Errorf("key %d of the policy does not lead to its directory's first: %w", last.ID, ErrGarbled)
+		if key.Zone != last.Zone || !isKnown {
+			continue
+		}
+		z.newest = newKeySet(fs, key, found)
+		z.generations[key.ID] = z.newest
+		if z.first == nil || b != nil && b.Tags == tagKey.Check() && slices.Contains(found.openEarlier(key.Previous), tagKey) {
+			z.first = z.newest
 		}
 	}
+	_, z.leadsToFirst = fromNewest[z.first.check]
 	return z, nil
+}
+
+// TagKey returns the key of a zone's tags, if the set has it. It goes by the zone's first secret where it can,
+// since a stolen key can name any other in a break.
+func (set Set) TagKey(fs format.Hash, keys []format.ZoneKey, zone format.RuleID, b *format.KeyBreak) (Secret, bool) {
+	first := &keys[slices.IndexFunc(keys, func(key format.ZoneKey) bool { return key.Zone == zone })]
+	if s, isKnown := set[first.Check]; isKnown && (b == nil || !b.Inherited) {
+		return Secret(newKeySet(fs, first, s).derive("tags", keySize)), true
+	}
+	if b == nil {
+		return Secret{}, false
+	}
+	tagKey, isKnown := set[b.Tags]
+	return tagKey, isKnown
+}
+
+// With returns a zone that also decrypts what former does, which must have the same tags.
+func (z *Zone) With(former *Zone) *Zone {
+	both := *z
+	if z.former != nil {
+		former = z.former.With(former)
+	}
+	both.former = former
+	return &both
 }
 
 // Keyless returns the one zone that stands in where the true keys are not to be had. It decrypts nothing that is stored.
 var Keyless = sync.OnceValue(func() *Zone {
 	s := Secret(New())
-	return must(NewZone(format.Hash{}, []format.ZoneKey{{Check: s.check()}}, s))
+	return must(NewZone(format.Hash{}, []format.ZoneKey{{Check: s.Check()}}, s))
 })
 
 // Holds reports whether z has the secret that key announces.
 func (z *Zone) Holds(key *format.ZoneKey) bool {
-	g := z.generations[key.ID]
+	g := z.Generation(key.ID)
 	return g != nil && g.check == key.Check
+}
+
+// Generation returns the one with a number, or nil.
+func (z *Zone) Generation(id format.KeyID) *KeySet {
+	if g := z.generations[id]; g != nil || z.former == nil {
+		return g
+	}
+	return z.former.Generation(id)
 }
 
 // Newest returns the generation that encrypts whatever is written now.
 func (z *Zone) Newest() *KeySet { return z.newest }
 
-// First returns the generation that all tags come from.
+// First returns the generation that all tags come from: the first, or after a break the last that holds their key.
 func (z *Zone) First() *KeySet { return z.first }
 
 // LeadsToFirst reports whether the newest secret is enough to get the first.
@@ -138,11 +181,20 @@ func (g *KeySet) prefix(room int) []byte {
 
 // split undoes prefix. The generation is nil if the zone has no such key.
 func (z *Zone) split(sealed []byte) (*KeySet, []byte) {
-	id, n := binary.Uvarint(sealed)
-	if n <= 0 || uint64(format.KeyID(id)) != id {
+	id, n := KeyOf(sealed)
+	if n == 0 {
 		return nil, nil
 	}
-	return z.generations[format.KeyID(id)], sealed[n:]
+	return z.Generation(id), sealed[n:]
+}
+
+// KeyOf returns the key that a ciphertext claims to be under, and how many bytes say so, which is 0 if none do.
+func KeyOf(sealed []byte) (format.KeyID, int) {
+	id, n := binary.Uvarint(sealed)
+	if n <= 0 || uint64(format.KeyID(id)) != id {
+		return 0, 0
+	}
+	return format.KeyID(id), n
 }
 
 // MaxName is the length of the longest name, in bytes.
@@ -188,13 +240,14 @@ func (z *Zone) Tag(name string) format.Tag {
 	if tag, ok := parseStandIn(name); ok {
 		return tag
 	}
-	z.mu.Lock()
-	defer z.mu.Unlock()
-	z.tagger.Reset()
-	z.scratch = append(z.scratch[:0], name...)
-	z.tagger.Write(z.scratch)
-	z.scratch = z.tagger.Sum(z.scratch[:0])
-	return format.Tag(z.scratch).Name()
+	t := z.tagger
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.mac.Reset()
+	t.scratch = append(t.scratch[:0], name...)
+	t.mac.Write(t.scratch)
+	t.scratch = t.mac.Sum(t.scratch[:0])
+	return format.Tag(t.scratch).Name()
 }
 
 // namePadding blurs the lengths of names.

@@ -91,7 +91,7 @@ func removals(n *format.Counted) iter.Seq[format.Path] {
 		}
 		for i := range n.Structure.Update.Changes {
 			c := &n.Structure.Update.Changes[i]
-			if c.Action < format.Rename || c.Action == format.Check {
+			if c.Action < format.Rename || c.Action == format.Check || c.Action == format.Reencrypt {
 				continue
 			}
 			if !yield(c.Path) || c.Action.Moves() && !yield(c.To) {

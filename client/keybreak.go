@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/secret"
+)
+
+// A new reader gets a zone's newest secret, which leads to all before it. So to hide a part of the zone's past from
+// him, the chain gets a break. What is from before it stays with those who had it, and with all administrators.
+
+var errUnfinished = because(ErrInvalid, `a directory is being made private, and until that is done new readers would get its past: `+
+	`wait for it or, if it was interrupted, have an administrator repeat it or run "forkguard rekey"`)
+
+// chainStart returns the first key that a zone's newest one must lead to.
+func chainStart(zone *format.Rule) format.KeyID {
+	if zone.Break == nil {
+		return 0
+	}
+	return zone.Break.Since
+}
+
+// checkNewReaders refuses those who would need a secret from before an unfinished break.
+func (d *draft) checkNewReaders(zone *format.Rule, gained []*format.Device) error {
+	isOrdinary := func(device *format.Device) bool { return !d.Administers(device.ID) }
+	if zone.IsUnfinished() && d.Keys[zone.Break.Former].Zone == zone.ID && slices.ContainsFunc(gained, isOrdinary) {
+		return errUnfinished
+	}
+	return nil
+}
+
+// appointedFor returns the new administrators' devices, if they are owed more of a zone's secrets than its newest.
+func (d *draft) appointedFor(zone *format.Rule) (appointed []*format.Device) {
+	for i := 0; zone.Break != nil && i < len(d.Devices); i++ {
+		if device := &d.Devices[i]; d.Administers(device.ID) && !d.before.Administers(device.ID) {
+			appointed = append(appointed, device)
+		}
+	}
+	return appointed
+}
+
+// grantThePast grants the secrets that lead to all of a zone's from before its break.
+func (d *draft) grantThePast(known secret.Set, zone *format.Rule, to []*format.Device) error {
+	past := d.before.Keys[:chainStart(zone)]
+	ends := secret.Set{}
+	ends.Add(known.Follow(past, zone.ID)...)
+	for _, key := range past {
+		if s, isEnd := ends[key.Check]; isEnd && key.Zone == zone.ID {
+			if err := d.grant(s, key.ID, to); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// withTagKey adds the key of the tags to the secrets that a zone's next key leads to, if the zone has a break.
+// It also mends a break in which a stolen key has named another.
+func (d *draft) withTagKey(known secret.Set, zone *format.Rule, earlier []secret.Secret) []secret.Secret {
+	tagKey, isKnown := known.TagKey(d.FS, d.before.Keys, zone.ID, zone.Break)
+	if zone.Break == nil || !isKnown {
+		return earlier
+	}
+	if !zone.Removed {
+		mended := *zone.Break
+		mended.Tags = tagKey.Check()
+		zone.Break = &mended
+	}
+	return append(earlier, tagKey)
+}
+
+// breakChain gives a zone a key that leads to no earlier one. A directory
+// that gets readers of its own by this draft, and keeps its rule, inherits its tags.
+func (d *draft) breakChain(known secret.Set, zone *format.Rule, readers []*format.Device) error {
+	tagKey, isKnown := known.TagKey(d.FS, d.before.Keys, zone.ID, zone.Break)
+	if !isKnown {
+		return errNotGranted
+	}
+	former := d.NewestKey(zone.ID).ID
+	begin := func(r *format.Rule, isInherited bool, readers []*format.Device) error {
+		r.Break = &format.KeyBreak{Since: format.KeyID(len(d.Keys)), Tags: tagKey.Check(), Inherited: isInherited, Unfinished: true, Former: former}
+		return d.newKey(r.ID, []secret.Secret{tagKey}, readers)
+	}
+	for i, before := range d.before.Rules {
+		if heir := &d.Rules[i]; before.Readers == nil && heir.Readers != nil {
+			readers, _, _ := d.readersOf(heir)
+			if err := begin(heir, true, readers); err != nil {
+				return err
+			}
+		}
+	}
+	return begin(zone, zone.InheritsTags(), readers)
+}
+
+// keysForOld returns keys that decrypt an old version of the entry at a path, which may be from before a break.
+func (k *keyring) keysForOld(ctx context.Context, p *state.Policy, keys *secret.Zone, path format.Path, e *format.Entry) (_ *secret.Zone, err error) {
+	for _, sealed := range [...][]byte{e.Name, e.Content.Secret, e.Xattrs} {
+		id, length := secret.KeyOf(sealed)
+		if length == 0 || int(id) >= len(p.Keys) || keys == secret.Keyless() {
+			continue
+		}
+		owner := &p.Rules[p.Keys[id].Zone]
+		if id >= chainStart(owner) || len(path) == len(owner.Path) || !path.Within(owner.Path) {
+			continue
+		}
+		if keys, err = k.withChainTo(ctx, p, keys, &p.Keys[id]); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,21 @@
+package main
+
+import "testing"
+
+func TestAFirstImportIsMadePrivateAfterwards(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --nodes 1; mkdir -p files/keys files/old; echo secret | tee files/keys/k >files/old/k; echo open >files/f
+		alice put -r files /; alice snapshot add first`)
+	s.exits(1, "bob rule set /keys --readers bob", "only an administrator")
+	s.exits(1, "alice rule set /keys --readers alice --protected", "not empty")
+	s.prints("alice rule set /keys --readers alice,bob 2>&1 | tail -1", "and so by: carol. Replace any secret that they must not have.\n")
+	s.prints("alice rule set /keys --readers alice,bob 2>&1; bob cat /keys/k; carol cat --at first /keys/k", "secret\nsecret\n")
+	s.ok("alice rm /old/k; alice rule set /old --readers alice 2>&1 | grep 'bob, carol'; alice rekey --hide-past /old 2>&1 | grep 'bob, carol'")
+	s.exits(1, "alice rekey --hide-past /", "no readers of its own")
+
+	s.ok(newcomer + "dave join --user dave $(alice invite) >request 2>said; heard said >prints; alice approve --fingerprints prints request")
+	s.prints(newcomer+"dave cat /f; dave log /f | wc -l", "open\n1\n")
+	for _, past := range []string{"cat --at first /keys/k", "ls --at first /old", "get -r --at first / got", "diff --from first /", "restore --at first /keys"} {
+		s.exits(1, newcomer+"dave "+past, "before a directory was made private")
+	}
+}
