@@ -19,3 +19,12 @@ func TestAFirstImportIsMadePrivateAfterwards(t *testing.T) {
 		s.exits(1, newcomer+"dave "+past, "before a directory was made private")
 	}
 }
+
+func TestTheDocumentedStepsOfAFirstImportExposeNothing(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --nodes 1; mkdir -p files/keys/old; echo secret >files/keys/old/k; echo open >files/f
+		alice group add release; alice mkdir -p /keys; alice rule set /keys --readers @release --writers @release,alice --protected
+		alice put -r files /; alice get -r / again; diff -r --no-dereference files again; alice snapshot add first`)
+	s.prints("bob cat --at first /f", "open\n")
+	s.exits(1, "bob cat --at first /keys/old/k", "not a reader")
+}

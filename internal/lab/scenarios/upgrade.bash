@@ -31,6 +31,8 @@ else
   found 0 1 2
   start 0 1 2
   ready 0 1 2
+  mkdir $T/files/keys && echo secret >$T/files/keys/release
+  ada group add release && ada mkdir -p /keys && ada rule set /keys --readers @release --writers @release,ada --protected || bug "no rule"
   ada put -r $T/files / || bug "the files cannot be copied in"
   ada get -r / $T/again && diff -r --no-dereference $T/files $T/again || bug "the trees differ"
 fi
