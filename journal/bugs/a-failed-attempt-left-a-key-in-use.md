@@ -1,6 +1,6 @@
 # A failed attempt to add a reader left his key in use
 
-Date: 2027-01-09. Status: fixed for later saves, and open for earlier ones, where no atomic fix is possible.
+Date: 2027-01-09. Status: fixed for later saves, and a limit for earlier ones, where no atomic fix is possible.
 
 **Found by** a review of the limits that the manual states. An administrator enrols a device or adds a reader, and the amendment fails. Hostile servers could pass on its grants, which then opened all later saves too.
 
@@ -22,4 +22,4 @@ We keep that promise: a kill is an ordinary fault, while the leak takes hostile 
 
 **What remains.** He may decrypt what was written before the new keys, like any former reader. If the device never runs again, or is no longer an administrator's, nothing is replaced; in the second case it warns. `root claim` records no offer.
 
-**Test.** `TestAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent`. `TestANewReaderNeedsNoAdministratorToComeBack` fails at 881bd0af. `TestAFailedAttemptToAddAReaderSendsHerNoKey` is expected to fail.
+**Test.** `TestAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent`. `TestANewReaderNeedsNoAdministratorToComeBack` fails at 881bd0af. `TestAFailedAttemptToAddAReaderSendsOnlyWhatWasSignedFor` holds the limit.
