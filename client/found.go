@@ -116,6 +116,9 @@ func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo, roots
 		a.Nodes = append(a.Nodes, n)
 		a.Charter.Nodes = append(a.Charter.Nodes, n.Key)
 	}
+	if format.InTwoFailureZones(a.Nodes) {
+		return nil, errTwoZones("put a node in a third, or leave /ZONE out of all their names")
+	}
 	a.Charter.Sign(a.Hash(), roots.key)
 	a.Signature = key.Sign(a.Claim(a.Hash()))
 	if _, err := state.GenesisPolicy(&a); err != nil {

@@ -30,7 +30,7 @@ func (s NodeState) String() string {
 }
 
 // AddNode admits a server, or gives one a new address or failure zone, and returns its ID. For
-// administrators. A new server needs the root keys.
+// administrators. A new server needs the root keys. One that would make a second zone is refused.
 func (c *Client) AddNode(ctx context.Context, info NodeInfo) (int, error) {
 	return c.root().AddNode(ctx, info)
 }
@@ -55,6 +55,9 @@ func (r *Root) AddNode(ctx context.Context, info NodeInfo) (int, error) {
 		n.State = state
 		n.FailureZone = cmp.Or(n.FailureZone, d.Nodes[id].FailureZone)
 		d.Nodes[id] = n
+		if err == nil && format.InTwoFailureZones(d.Nodes) && !format.InTwoFailureZones(d.before.Nodes) {
+			return errTwoZones(`add the new nodes with names that end in the present zone, and then move them to two more at once with "forkguard node zone"`)
+		}
 		return err
 	})
 	return slices.IndexFunc(c.nodes(), same), err
@@ -81,7 +84,7 @@ func (c *Client) SetNodeState(ctx context.Context, id int, state NodeState) erro
 }
 
 // SetFailureZones puts nodes, by their IDs, in failure zones, or with "" in none. Afterwards all
-// active nodes must have a zone, or none may. Votes and blocks then move by themselves. For administrators.
+// active nodes must have a zone, or none may, and exactly two zones are refused. Votes and blocks then move by themselves. For administrators.
 func (c *Client) SetFailureZones(ctx context.Context, zones map[int]string) error {
 	return c.editAsAdmin(ctx, "set", "zones", func(d *draft) error {
 		if d.Charter == nil { // and so it is under an older version of apply
@@ -97,6 +100,13 @@ func (c *Client) SetFailureZones(ctx context.Context, zones map[int]string) erro
 			}
 			d.Nodes[id].FailureZone = zone
 		}
+		if format.InTwoFailureZones(d.Nodes) {
+			return errTwoZones(`name three at once, or drop the zones with "forkguard node zone =ID,ID..."`)
+		}
 		return nil
 	})
+}
+
+func errTwoZones(wayOut string) error {
+	return because(ErrInvalid, "the nodes would be in two zones, and it takes %d to go on without one: %s", format.MinFailureZones, wayOut)
 }

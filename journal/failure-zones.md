@@ -9,7 +9,7 @@ The plan was a list of its own in the amendment, and a new version of `membershi
 That carries it in every stored list of nodes, and changes no old byte. All active nodes have a zone or none does: with a mixture, nobody can say what a copy survives.
 
 **Blocks.** One rule, `isDurable`, replaced four counts of copies: in a put, in the check of an update, in the confirmation before the log is cut, and in the test for full disks.
-With two zones it asks nothing more, since a majority of the voters is in one of them anyway.
+With two zones it at first asked nothing more, since a majority of the voters is in one of them anyway. [That has changed](bugs/two-zones-cannot-protect-a-save.md).
 A test found that the first version confirmed a put whose three copies were all in one zone: it returned its last failure, and there was none.
 
 **Votes.** No zone has more than two of five. The tempting mistake is to replace a lost zone's voters as any others: the two zones that are left would have three and two, and one could commit alone.

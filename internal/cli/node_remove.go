@@ -28,12 +28,10 @@ func newNodeRemove(a *app) *cobra.Command {
 				return err
 			}
 			if force {
-				return c.SetNodeState(ctx, id, client.Removed)
+				return a.forceOut(ctx, c, id, fewerZones)
 			}
-			if !fewerZones {
-				if err := checkLostZoneIsReplaced(ctx, c, id); err != nil {
-					return err
-				}
+			if err := a.beforeLeaving(ctx, c, id, fewerZones); err != nil {
+				return err
 			}
 			return a.removeNode(ctx, c, client.Removal{Node: id, AcceptLost: int(min(acceptLost, math.MaxInt))})
 		})
@@ -50,6 +48,20 @@ If some are lost, it names their files and leaves the node draining.`
 	fewerZonesFlag(cmd, &fewerZones)
 	cmd.MarkFlagsMutuallyExclusive("force", "accept-lost")
 	return cmd
+}
+
+// forceOut removes a node, whichever zones that leaves.
+func (a *app) forceOut(ctx context.Context, c *client.Client, id int, fewerZones bool) error {
+	if fewerZones {
+		if err := a.beforeLeaving(ctx, c, id, true); err != nil {
+			return err
+		}
+	}
+	if err := c.SetNodeState(ctx, id, client.Removed); err != nil {
+		return err
+	}
+	a.warnOfZones(c.KnownNodes())
+	return nil
 }
 
 // namedAtRemoval is how many lost files a refusal names.

@@ -36,6 +36,7 @@ With three zones or more, a save is confirmed only once it would survive the los
 of any one. The cluster serves while its votes and blocks move.
 
 If one active node has a zone, all need one, so the first time name them all.
+Exactly two zones are refused, since saves would stop without either.
 =ID,ID... takes the nodes' zones away.`
 	return cmd
 }
@@ -80,6 +81,9 @@ func (a *app) warnOfZones(nodes []client.Node) {
 	if len(sizes) > 0 && len(sizes) < format.MinFailureZones {
 		a.say("forkguard: warning: the nodes are in %s, and it takes %d to survive the loss of one", count(len(sizes), "zone"), format.MinFailureZones)
 	}
+	if len(sizes) == 2 {
+		a.say("forkguard: warning: saves stop while either zone is silent; add a third, or drop the zones with 'forkguard node zone =ID,ID...'")
+	}
 	a.warnOfLopsidedZones(sizes)
 }
 
@@ -119,21 +123,26 @@ func describeZoneRisk(risk string) string {
 	return "zones: not safe from the loss of one: " + printable(risk)
 }
 
-// fewerZonesFlag adds --fewer-zones, which lets a lost zone go with none in its place. It is off because saves then wait for
-// one zone only. Give it if no third zone is to come. See journal/bugs/draining-a-lost-zone.md.
+// fewerZonesFlag adds --fewer-zones, which lets a third zone go with none in its place. It is off because the cluster
+// then has no zones, and may keep a save in one place. Give it if no third zone is to come. See journal/bugs/draining-a-lost-zone.md.
 func fewerZonesFlag(cmd *cobra.Command, isGiven *bool) {
-	cmd.Flags().BoolVar(isGiven, "fewer-zones", false, "give up a lost zone, though too few are then left to survive the loss of one")
+	cmd.Flags().BoolVar(isGiven, "fewer-zones", false, "take all nodes out of their zones, if only two zones would be left")
 }
 
-// checkLostZoneIsReplaced refuses to drain a node that is down, if that would leave too few zones.
-func checkLostZoneIsReplaced(ctx context.Context, c *client.Client, id int) error {
+// beforeLeaving sees to the zones, if only two would be left without a node. With fewerZones it
+// drops them. Otherwise it refuses to let the last node of a third zone go while that is down.
+func (a *app) beforeLeaving(ctx context.Context, c *client.Client, id int, fewerZones bool) error {
 	policy, err := c.Policy(ctx)
 	if err != nil {
 		return err
 	}
 	var own string
 	others := map[string]bool{}
+	none := map[int]string{}
 	for _, n := range policy.Nodes {
+		if n.State != client.Removed {
+			none[n.ID] = ""
+		}
 		switch {
 		case n.State != client.Active:
 		case n.ID == id:
@@ -142,11 +151,19 @@ func checkLostZoneIsReplaced(ctx context.Context, c *client.Client, id int) erro
 			others[n.FailureZone] = true
 		}
 	}
-	endsProtection := own != "" && !others[own] && len(others) == format.MinFailureZones-1
 	isUp := func(n client.NodeStatus) bool { return int(n.ID) == id && n.Up }
-	if !endsProtection || slices.ContainsFunc(c.Nodes(ctx), isUp) {
+	switch _, exists := none[id]; {
+	case !exists || len(others) != 2:
+		return nil
+	case fewerZones:
+		if err := c.SetFailureZones(ctx, none); err != nil {
+			return err
+		}
+		a.say("The nodes now have no zones. Take zone out of each node.toml too.")
+		return nil
+	case own == "" || others[own] || slices.ContainsFunc(c.Nodes(ctx), isUp):
 		return nil
 	}
-	return fmt.Errorf("node %d is down, and is the last of zone %s; without that zone, saves would be confirmed that only one zone holds: "+
-		"first add a node in that zone or a new one, or give --fewer-zones", id, own)
+	return fmt.Errorf("node %d is down, and is the last of zone %s; without that zone, saves would stop with either of the two that are left: "+
+		"first add a node in that zone or a new one, or give --fewer-zones to drop all zones", id, own)
 }

@@ -1,20 +1,32 @@
 # Two zones cannot protect a save
 
-Date: 2027-01-09. Status: fixed for two nodes in each, and otherwise open.
+Date: 2027-01-10. Status: fixed. Two zones are refused, and a cluster that has them confirms only what both hold.
 
-Found by a review of the known issues. With two zones, a confirmed save can be lost with one of them.
+Found by a review of the known issues. With two zones, a confirmed save could be lost with one of them.
 
-**Tried.** 00fea074 demanded copies in both zones wherever each has two nodes or more. With three and two, and the two killed, `put` then failed, though three of five voters ran. Before, it took under a second.
+**Why Raft cannot do it.** Of three voters or five, one of two zones has a majority. So a cluster either confirms saves that one zone holds, or stops saving without either zone.
+Waiting for the other only while it answers protects no save that is made during a partition, which is how the loss of a zone often begins.
+So `found`, `node add` and `node zone` refuse to make two, and `--fewer-zones` drops the labels. Clusters from before must still run, and retiring a working third zone still leaves two.
 
-**Why no fix is possible for three voters or five.** One of two zones then has a majority of them, and the manual promises that a majority goes on saving. A save that is confirmed while the other zone is silent is in one zone.
-Waiting for the other only while it answers protects no save that is made during a partition, which is how the loss of a zone often begins. Four voters in a larger cluster would not ride out two failures, as five must.
-`cluster status` and the commands say that it takes three zones.
+| for those | result |
+| --- | --- |
+| Demand copies of blocks in both zones (00fea074) | Not enough: a `mkdir` has no block, and a small file is in the log. It is one half of the fix. |
+| Keep the votes even, two and two | Built earlier. It held only for four nodes, once all voted. A dead one kept its vote, so the other three could not restart without it. |
+| One vote in each zone | Not built. Any voter's crash would stop reads too, and the amendment that drops the zones could not be committed. |
+| Apply only what both zones have | Not built, for the same reason. |
+| **Hold back the reply** | chosen |
 
-**Fix, for two nodes in each zone.** There every majority has both. A block now needs a copy in each, and a dead fourth voter keeps its vote.
-The cost: that cluster stops if a second node fails later, which three voters rode out. It also waits for the dead node once the other three have all been stopped, as four of five voters do.
-An independent test showed that it holds only once the fourth node has got its vote. Until then there are three voters, as above. Refusing saves meanwhile would stop a working cluster for a node that was merely added.
+**The fix.** While the policy has exactly two zones, each node syncs its log after every entry, learners too, and says so in a 12-byte item of the log. A reply that confirms an update or an amendment waits until an active node of each zone has said that.
+Going through the log costs one item for each node, where telling every node would cost one for each pair. Small blocks then go to all nodes, since any node's word stands for its zone.
+Reads, seals and changes of the nodes do not wait. Nor does a zone count whose nodes a rebuild has left out, or an administrator with an alarm could neither resume nor drop the zones.
+A dead fourth voter now loses its vote, as anywhere, which ends the wait after a restart.
 
-**The wait after a restart stays open** (`two-zones-of-two-never-restart-while-one-node-is-dead`). Say A, B and C start from an orderly stop, and D is silent. In another run they had started once since, and A, B and D confirmed a save without C.
-Then D died, and the zone of A and B went back to copies from that stop. The three disks can hold the same logs in both runs, so a mark of an orderly stop proves nothing. Taking the dead node's vote would end the wait, and bring back the loss above. Neither was built.
+**An administrator's saves.** A device's updates are in one order, so one that waited would keep her from dropping the zones. Hers are therefore held before they are ordered, until both zones have just answered, and are void once a zone has been silent for ten seconds.
+A first version ordered the save when her session ended during that wait, and so stalled her after all.
 
-**Tests.** `two-zones-of-two-nodes-confirm-only-what-both-hold`, which was seen to fail without the fix. `five-nodes-in-two-zones-ride-out-any-two` fails with the attempt. `two-zones-confirm-a-save-that-only-one-holds` is expected to fail.
+**Costs.** A save in two zones waits for one more sync and one more commit. That was not measured.
+A zone that is lost within a few milliseconds of an administrator's save still stalls her device: another administrator or a rebuild must then act.
+Reads go on in one zone, so a device that read while the other was silent raises the alarm if the first is then destroyed. It loses no confirmed save.
+
+**Tests.** `two-zones-are-refused`, `two-zones-confirm-a-save-that-only-one-holds`, `two-zones-of-two-nodes-confirm-only-what-both-hold`, `two-zones-of-two-never-restart-while-one-node-is-dead`, `a-zone-of-learners-has-every-confirmed-save`,
+`TestASaveWaitsForANodeOfEachOfTwoZones`, and the simulation's `TestSyncPutsAllThatIsCommittedOnAnyNodesDisk` and `TestTwoZonesOfTwoRestartWithoutADeadNode`.

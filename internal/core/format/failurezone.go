@@ -2,7 +2,6 @@ package format
 
 import (
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 
@@ -44,11 +43,21 @@ func FailureZoneSizes(nodes []Node) map[FailureZone]int {
 	return sizes
 }
 
-// SavesSpanFailureZones reports whether a save is confirmed only once two zones have it. With just two, that
-// takes an even split of the votes: of three or five, one zone has a majority, which must be able to go on.
-func SavesSpanFailureZones(nodes []Node) bool {
-	sizes := slices.Collect(maps.Values(FailureZoneSizes(nodes)))
-	return len(sizes) >= MinFailureZones || slices.Equal(sizes, []int{2, 2})
+// SavesSpanFailureZones reports whether a save is confirmed only once two zones have it.
+func SavesSpanFailureZones(nodes []Node) bool { return countFailureZones(nodes) >= 2 }
+
+// InTwoFailureZones reports whether the active nodes are in exactly two zones. Saves then stop without either.
+func InTwoFailureZones(nodes []Node) bool { return countFailureZones(nodes) == 2 }
+
+// countFailureZones counts those of the active nodes, up to MinFailureZones.
+func countFailureZones(nodes []Node) int {
+	seen := make([]FailureZone, 0, MinFailureZones)
+	for i := 0; i < len(nodes) && len(seen) < MinFailureZones; i++ {
+		if n := &nodes[i]; n.State == NodeActive && n.FailureZone != "" && !slices.Contains(seen, n.FailureZone) {
+			seen = append(seen, n.FailureZone)
+		}
+	}
+	return len(seen)
 }
 
 // hasFailureZone is a bit beside a node's state. No NodeState has it, so nodes without a zone keep their bytes.

@@ -18,9 +18,11 @@ refuses "nodes [0] would have none" ada node zone =0
 refuses "there is no node 9" ada node zone a=9
 refuses "named twice" ada node zone a=0 b=0
 refuses "ZONE=ID" ada node zone a 0
-says "the nodes are in 2 zones" ada node drain 4 && ada node undrain 4 || bug "a zone's only node cannot be drained"
-says "the nodes are in 2 zones, and it takes 3" ada node zone b=4 || bug "two zones are refused"
+says "the nodes are in 2 zones, and it takes 3" ada node drain 4 || bug "a zone's only node cannot be drained"
 says "that takes 3 zones" ada cluster lost
+ada node undrain 4 || bug "that node cannot be put back"
+refuses "name three at once" ada node zone b=4
+ada node zone d=4 || bug "a zone cannot be renamed"
 await "a node tells that its settings have another zone" status_says "node 4: its settings put it in zone c.*node zone c=4"
 ada node zone =0,1,2,3,4 || bug "the zones cannot be taken away"
 save file; all_is_there

@@ -1,8 +1,12 @@
 #!/bin/bash
-# Five voters go on saving without any two, even if those are all of the smaller of two zones.
-. "$(dirname "$0")/rebuild.bash"
-all="0 1 2 3 4"
-found $all; start $all; ready $all
-ada node zone a=0,1,2 b=3,4 2>/dev/null || exit 2
+# Five voters in two zones go on saving without any two. If those are all of one zone, that takes dropping the zones.
+. "$(dirname "$0")/zones.bash"
+two_zones a a a b b
+await "all five vote" has 1 node_voters -eq 5
+crash_together 0 4
+save first
+start 0 4; ready 0 4
+await "all five vote again" has 1 node_voters -eq 5
 crash_together 3 4
-save first; all_is_there
+ada node zone =0,1,2,3,4 || bug "the zones cannot be dropped"
+save second; all_is_there

@@ -1,12 +1,11 @@
 #!/usr/bin/env bash
 # Four nodes in two zones. One has been dead for a while, and saves have gone on. The other three are stopped
-# in good order, as for an upgrade, and started again. They must serve. CONTROL=1 names no zones.
-# Open bug: expected to fail.
-. "$(dirname "$0")/nodes.bash"
-found 0 1 2 3; start 0 1 2 3; ready 0 1 2 3
-[ -n "$CONTROL" ] || ada node zone a=0,1 b=2,3 2>/dev/null || exit 2
+# in good order, as for an upgrade, and started again. They must serve.
+. "$(dirname "$0")/zones.bash"
+two_zones a a b b
+await "all four vote" has 0 node_voters -eq 4
 crash 3; save first
-sleep 14 # a voter is dead after ten seconds
+await "the dead node loses its vote" has 0 node_voters -eq 3
 save second; stop 0 1 2; start 0 1 2
-within 20 is_ready 0 || shows "three of four nodes run on their own disks, and serve nothing"
-all_is_there; fine "they serve"
+await "three of four nodes serve on their own disks" has 0 node_ready -eq 1
+save third; all_is_there

@@ -51,6 +51,10 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 	if structure.View.Size == 0 || !f.Ledger.Contains(structure.View) {
 		return refusal(wire.BadRequest, "the structure was signed on another history")
 	}
+	wouldStall, err := s.wouldStallAdmin(structure)
+	if err != nil {
+		return err
+	}
 	carried, absent, detained := 0, uncarried(r), false
 	for _, b := range r.Blocks {
 		carried += len(b)
@@ -67,7 +71,7 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 	case f.Blocks.Full() && (grows(structure) || len(r.Blocks) > 0 || s.tooLargeForReserve(structure, size)) && f.Blocks.StillFull():
 		v.entry = ledger.Entry{Structure: structure.Redact(), Void: true}
 		v.stored = true
-	case understatesCarried(countable(policy, structure.Update.Changes), r.Blocks):
+	case understatesCarried(countable(policy, structure.Update.Changes), r.Blocks), wouldStall:
 		v.entry = ledger.Entry{Structure: structure.Redact(), Void: true}
 		v.stored = true
 	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed):

@@ -26,6 +26,7 @@ const (
 func (r *replica) Apply(index uint64, encoded [][]byte) {
 	defer r.node.meters.Apply.Since(time.Now())
 	b, entry := r.current.Load(), decodeEntry(encoded)
+	b.zones.applying(index, &entry)
 	endMarkers := func() {
 		for _, m := range entry.markers {
 			r.markers.end(m, b.ledger.Err())
@@ -84,6 +85,7 @@ func (s *ledgerServices) announce(inBackground bool, tell func()) {
 type logEntry struct {
 	items   []ledger.Item
 	markers []marker
+	notices []syncNotice
 	blocks  [][]byte // those inside the items, for all nodes
 	bytes   int
 }
@@ -91,8 +93,11 @@ type logEntry struct {
 func decodeEntry(encoded [][]byte) (e logEntry) {
 	for _, data := range encoded {
 		e.bytes += len(data)
-		if len(data) == len(marker{}) {
+		switch len(data) {
+		case len(marker{}):
 			e.markers = append(e.markers, marker(data))
+		case syncNoticeSize:
+			e.notices = append(e.notices, decodeSyncNotice(data))
 		}
 	}
 	var (
@@ -103,7 +108,7 @@ func decodeEntry(encoded [][]byte) (e logEntry) {
 	)
 	decode := func() {
 		for i := int(taken.Add(1)) - 1; i < len(encoded); i = int(taken.Add(1)) - 1 {
-			isItem[i] = len(encoded[i]) != len(marker{}) && codec.Decode(encoded[i], &items[i]) == nil
+			isItem[i] = len(encoded[i]) > len(marker{}) && codec.Decode(encoded[i], &items[i]) == nil
 			if isItem[i] {
 				items[i].Prehash()
 			}
@@ -128,10 +133,20 @@ func decodeEntry(encoded [][]byte) (e logEntry) {
 }
 
 // withBlocks returns an item that carries small blocks to the voters, and to the nodes that keep them.
+// In two zones they go to all, since any node's word that it has the entry stands for its zone.
 func (n *Node) withBlocks(item []byte, blocks [][]byte) []byte {
+	var all []format.NodeID
+	if members := *n.members.Load(); format.InTwoFailureZones(members) {
+		for _, m := range members {
+			all = append(all, m.ID)
+		}
+	}
 	parcels := make([]raftlog.Parcel, len(blocks))
 	for i, data := range blocks {
-		parcels[i] = raftlog.Parcel{To: n.blocks.Keepers(format.BlockHash(data)), Data: data}
+		parcels[i] = raftlog.Parcel{To: all, Data: data}
+		if all == nil {
+			parcels[i].To = n.blocks.Keepers(format.BlockHash(data))
+		}
 	}
 	return raftlog.WithParcels(item, parcels)
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -38,9 +39,13 @@ func (n *Node) shutOutRemoved(before []format.Node) {
 	}
 }
 
-// zoneTrouble tells of a node that is not where the policy has it. Votes and copies
-// go by the policy, on which all nodes and clients agree.
+// zoneTrouble tells of a zone that saves wait for, or of a node that is not where the policy has it.
+// Votes and copies go by the policy, on which all nodes and clients agree.
 func (n *Node) zoneTrouble() string {
+	if zone, silentFor := n.replica.Load().current.Load().zones.Silent(); silentFor > 2*time.Second {
+		return fmt.Sprintf("no save is confirmed, since there are only two zones and zone %s is silent; "+
+			"start a node there, or have an administrator drop the zones with 'forkguard node zone =ID,ID...'", zone)
+	}
 	members, set := *n.members.Load(), n.config.FailureZone
 	if set == "" || int(n.self) >= len(members) || members[n.self].FailureZone == set {
 		return ""

@@ -61,6 +61,7 @@ type ledgerServices struct {
 	ledger    *ledger.Ledger
 	frontend  *frontend.Frontend
 	collector *gc.Collector
+	zones     *zoneWatch
 	running   context.Context // ends at stop
 	stop      func()          // leaves the ledger open
 	close     func() error
@@ -139,6 +140,11 @@ func (r *replica) serve(l *ledger.Ledger) {
 		Blocks: n.blocks, CatchUp: r.markers.catchUp, Logger: n.config.Logger,
 		Leads: func() bool { s := r.Status(); return s.Ready && s.Leader },
 	})
+	zones := &zoneWatch{
+		self: n.self, leftOut: n.membership.leftOut, propose: r.Propose, sync: r.syncLog,
+		nodes:  func() []format.Node { return l.Tip().State.Policy.Nodes },
+		newest: l.Durable(), synced: map[format.NodeID]uint64{}, changed: make(chan struct{}),
+	}
 	f := frontend.New(frontend.Config{
 		Self: n.self, Key: n.key, Ledger: l, Log: r, Blocks: n.blocks, Census: counting, Logger: n.config.Logger,
 		Clock:      n.config.Clock,
@@ -149,6 +155,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 		Condition:  func() (bool, bool, string) { s := n.Stats(); return s.Drained(), s.cannotDrain(), s.Trouble() },
 		Disk:       n.disk,
 		WithBlocks: n.withBlocks,
+		Zones:      zones,
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var collecting sync.WaitGroup
@@ -169,7 +176,8 @@ func (r *replica) serve(l *ledger.Ledger) {
 	collecting.Go(func() { cooler.Run(ctx) })
 	collecting.Go(func() { counting.Run(ctx, collector) })
 	collecting.Go(func() { r.backfill(ctx, l) })
-	s := &ledgerServices{ledger: l, frontend: f, collector: collector, running: ctx, reading: new(sync.RWMutex), announcing: new(sync.Mutex)}
+	collecting.Go(func() { zones.run(ctx) })
+	s := &ledgerServices{ledger: l, frontend: f, collector: collector, zones: zones, running: ctx, reading: new(sync.RWMutex), announcing: new(sync.Mutex)}
 	s.stop = sync.OnceFunc(func() {
 		stop()
 		s.announce(false, func() {})
@@ -201,6 +209,20 @@ func (r *replica) Propose(item []byte) error {
 		return log.Propose(item)
 	}
 	return raftlog.ErrBusy
+}
+
+func (r *replica) syncLog(ctx context.Context) error {
+	log, synced := r.log.Load(), make(chan struct{})
+	if log == nil {
+		return raftlog.ErrBusy
+	}
+	log.Sync(func() { close(synced) })
+	select {
+	case <-synced:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (r *replica) Status() frontend.LogStatus {

@@ -233,10 +233,9 @@ func (l *Log) reconcile() {
 		case !l.active(id):
 			return true
 		case l.dead(id):
-			// Four voters survive no more losses than three, so a dead fourth only does harm, unless it keeps
-			// one of two zones from having a quorum. A dead second keeps its vote, or the log would be left on one disk.
-			needsBothZones := !zones.spreads && format.SavesSpanFailureZones(l.members)
-			return hasSpare || len(l.voters.ids) == 4 && !needsBothZones
+			// Four voters survive no more losses than three, so a dead fourth only does harm.
+			// A dead second keeps its vote, or the log would be left on one disk.
+			return hasSpare || len(l.voters.ids) == 4
 		}
 		isSettled := l.ticks-max(l.leader.heard, l.leader.changed) > staleTicks // so no learner's report is still to come
 		if isSettled && len(keepers) == len(l.voters.ids) && zones.isSaferWithout(l.voters.ids, id) {

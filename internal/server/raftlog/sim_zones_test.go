@@ -118,3 +118,46 @@ func TestRemovingALostZonesVotersGivesNoZoneAQuorum(t *testing.T) {
 		s.over = true
 	})
 }
+
+func TestTwoZonesOfTwoRestartWithoutADeadNode(t *testing.T) {
+	simulateSeeds(t, 5, func(s *simulation) {
+		s.config.ReplaceAfter = time.Second
+		s.zones = "aabb"
+		s.found(4)
+		s.demandProgress(s.nodes)
+		s.crash(s.nodes[3])
+		s.sleep(5 * time.Second)
+		s.demandProgress(s.up())
+		s.restart(s.nodes[:3]...)
+		s.demandProgress(s.up())
+		s.over = true
+	})
+}
+
+// In two zones, any node's word that it has synced an entry stands for its zone.
+func TestSyncPutsAllThatIsCommittedOnAnyNodesDisk(t *testing.T) {
+	simulateSeeds(t, 20, func(s *simulation) {
+		s.found(7)
+		s.demandProgress(s.nodes)
+		for range 3 {
+			s.strike(2)
+			s.recover()
+			n := oneOf(s, s.nodes...)
+			s.save(n, simPatience)
+			if s.over {
+				return
+			}
+			l, isSynced := n.process.log, false
+			commit := l.hard.commit
+			l.Sync(func() { isSynced = true })
+			if !s.until(simPatience, func() bool { return isSynced }) {
+				s.fail("no progress", "node %v does not sync", n)
+			}
+			s.cutPower(n)
+			s.start(n)
+			if !s.over && !s.holds(n.process.log, commit) {
+				s.fail("lost entry", "node %v has synced, and lacks entry %d", n, commit)
+			}
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+func TestASaveWaitsForANodeOfEachOfTwoZones(t *testing.T) {
+	const saved = 10
+	for name, c := range map[string]struct {
+		notices  []syncNotice
+		change   func(nodes []format.Node)
+		leftOut  []format.NodeID
+		confirms bool
+	}{
+		"one zone has it":             {notices: []syncNotice{{0, saved}, {1, saved}}},
+		"the other has less":          {notices: []syncNotice{{0, saved}, {2, saved - 1}}},
+		"both have it":                {notices: []syncNotice{{1, saved}, {3, saved}}, confirms: true},
+		"its holder there is leaving": {notices: []syncNotice{{0, saved}, {2, saved}}, change: func(n []format.Node) { n[2].State = format.NodeDraining }},
+		"the zones are dropped":       {change: func(n []format.Node) { clear(n) }, confirms: true},
+		"there is a third":            {change: func(n []format.Node) { n[3].FailureZone = "c" }, confirms: true},
+		"a rebuild gave up a node":    {notices: []syncNotice{{0, saved}}, leftOut: []format.NodeID{2}},
+		"a rebuild gave up a zone":    {leftOut: []format.NodeID{2, 3}, confirms: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := []format.Node{{ID: 0, FailureZone: "a"}, {ID: 1, FailureZone: "a"}, {ID: 2, FailureZone: "b"}, {ID: 3, FailureZone: "b"}}
+			z := &zoneWatch{
+				nodes: func() []format.Node { return nodes }, leftOut: func() []format.NodeID { return c.leftOut },
+				propose: func([]byte) error { return nil }, synced: map[format.NodeID]uint64{}, changed: make(chan struct{}),
+			}
+			z.applying(saved, &logEntry{items: make([]ledger.Item, 1)})
+			if c.change != nil {
+				c.change(nodes)
+			}
+			var items [][]byte
+			for _, n := range c.notices {
+				items = append(items, n.encode())
+			}
+			z.applying(saved+1, new(decodeEntry(items)))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			err := z.AwaitBoth(ctx)
+			if zone, _ := z.Silent(); (err == nil) != c.confirms || (zone == "b") == c.confirms {
+				t.Errorf("%s: the error is %v, and the silent zone %q", name, err, zone)
+			}
+		})
+	}
+}
