@@ -3,11 +3,11 @@ package transfer
 import (
 	"testing"
 
-	"github.com/moby/sys/mountinfo"
+	"forkguard.dev/forkguard/internal/sys/mounttable"
 )
 
 func TestAMountIsSeenBehindBindfsAndOverlays(t *testing.T) {
-	b := boundaryAmong("/", []*mountinfo.Info{
+	b := boundaryAmong("/", []mounttable.Mount{
 		{Mountpoint: "/", Root: "/", FSType: "overlay", VFSOptions: "rw,lowerdir=l/A:/var/lib/B,upperdir=/up"},
 		{Mountpoint: "/above", Root: "/", FSType: "fuse", Source: "/home"},
 		{Mountpoint: "/home/our team", Root: "/", FSType: mountType},

@@ -2,13 +2,15 @@ package transfer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path"
 	"path/filepath"
 	"strings"
 
-	"github.com/moby/sys/mountinfo"
+	"forkguard.dev/forkguard/internal/sys/mounttable"
 )
 
 // mountType is what the kernel calls a mount of Forkguard.
@@ -30,11 +32,14 @@ func newBoundary(local string) (*boundary, error) {
 	if err != nil {
 		return nil, err
 	}
-	all, _ := mountinfo.GetMounts(nil) // there is no table without /proc
+	all, err := mounttable.Read(mounttable.Own)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // There is no table without /proc.
+		return nil, fmt.Errorf("cannot tell whether a mount of Forkguard lies in %s: %w", local, err)
+	}
 	return boundaryAmong(top, all), nil
 }
 
-func boundaryAmong(top string, all []*mountinfo.Info) *boundary {
+func boundaryAmong(top string, all []mounttable.Mount) *boundary {
 	b := &boundary{top: top, mounts: map[string]string{}}
 	for _, m := range all {
 		b.mounts[m.Mountpoint] = ""
@@ -49,7 +54,7 @@ func boundaryAmong(top string, all []*mountinfo.Info) *boundary {
 }
 
 // lookThrough notes where an overlay or bindfs shows a mount of Forkguard again.
-func (b *boundary) lookThrough(m *mountinfo.Info) {
+func (b *boundary) lookThrough(m mounttable.Mount) {
 	var sources []string
 	switch {
 	case m.FSType == "overlay":

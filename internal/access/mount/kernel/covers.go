@@ -3,17 +3,16 @@
 package kernel
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"io/fs"
-	"os"
 	"path"
 	"strings"
 	"sync"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/mounttable"
 )
 
 // A mountID names a mount within one table.
@@ -87,16 +86,12 @@ func DeadCovers(dir string) []string {
 	return coveredIn(mounts, device)
 }
 
-const ownTable = "/proc/self/mountinfo"
+const ownTable = mounttable.Own
 
 func readTable(name string) (table []tableEntry, err error) {
-	text, err := os.ReadFile(name)
-	if err != nil {
-		return nil, err
-	}
-	mounts, err := mountinfo.GetMountsFromReader(bytes.NewReader(text), nil)
+	mounts, err := mounttable.Read(name)
 	for _, m := range mounts {
-		device := unix.Mkdev(uint32(m.Major), uint32(m.Minor))
+		device := unix.Mkdev(m.Major, m.Minor)
 		table = append(table, tableEntry{mountID(m.ID), mountID(m.Parent), device, m.Root, m.Mountpoint})
 	}
 	return table, err
