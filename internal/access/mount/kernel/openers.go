@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -28,11 +29,12 @@ var Self = sync.OnceValue(func() Process { return FindProcess(uint32(os.Getpid()
 
 // FindProcess returns the process that has a number now.
 func FindProcess(id uint32) Process {
-	const state, started = 0, 19 // among the fields after its name: see proc_pid_stat(5)
+	const state, threads, started = 0, 17, 19 // among the fields after its name: see proc_pid_stat(5)
 	p := Process{ID: id}
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", id))
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-	if len(fields) > started && string(fields[state]) != "Z" {
+	// The state is that of the first thread, which may end before the others.
+	if len(fields) > started && (string(fields[state]) != "Z" || string(fields[threads]) != "1") {
 		p.Started, _ = strconv.ParseUint(string(fields[started]), 10, 64)
 	}
 	return p
@@ -130,17 +132,43 @@ func (s Search) FindOpener() uint32 {
 }
 
 // IsOpenIn reports whether a process has the file open. That is not known of another user's.
+// Its first thread may have ended, and any other may have a table of descriptors of its own.
 func (s Search) IsOpenIn(process uint32) (open, known bool) {
-	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", process))
-	for _, fd := range descriptors {
-		// This spares other file systems a stat, which one that hangs would not answer. Linux has the line from 5.14 on.
-		info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%s", process, fd.Name()))
-		isOther := bytes.Contains(info, []byte("\nino:")) && !bytes.Contains(info, fmt.Appendf(nil, "\nino:\t%d\n", s.File.Inode))
-		if !isOther && s.fits(info) && s.isAt(fmt.Sprintf("/proc/%d/fd/%s", process, fd.Name())) {
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", process))
+	known = errors.Is(err, fs.ErrNotExist)
+	var searched []Thread
+	for _, entry := range threads {
+		id, _ := strconv.ParseUint(entry.Name(), 10, 32) // All have numbers.
+		thread := Thread(id)
+		if slices.ContainsFunc(searched, thread.sharesDescriptorsWith) {
+			continue
+		}
+		dir := fmt.Sprintf("/proc/%d/task/%d", process, thread)
+		descriptors, err := os.ReadDir(dir + "/fd")
+		known = known || err == nil
+		if slices.ContainsFunc(descriptors, func(fd fs.DirEntry) bool { return s.isDescriptor(dir, fd.Name()) }) {
 			return true, true
 		}
+		if len(descriptors) > 0 {
+			searched = append(searched, thread)
+		}
 	}
-	return false, err == nil || errors.Is(err, fs.ErrNotExist)
+	return false, known
+}
+
+// sharesDescriptorsWith reports whether two threads of a process have one table. Where Linux will not say, they have, as nearly all do.
+func (t Thread) sharesDescriptorsWith(other Thread) bool {
+	const files = 2 // KCMP_FILES
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(t), uintptr(other), files, 0, 0, 0)
+	return errno == 0 && order == 0 || errno == unix.ENOSYS || errno == unix.EPERM
+}
+
+// isDescriptor reports whether the search is for a descriptor of the thread that has a folder in /proc.
+func (s Search) isDescriptor(dir, fd string) bool {
+	// This spares other file systems a stat, which one that hangs would not answer. Linux has the line from 5.14 on.
+	info, _ := os.ReadFile(dir + "/fdinfo/" + fd)
+	isOther := bytes.Contains(info, []byte("\nino:")) && !bytes.Contains(info, fmt.Appendf(nil, "\nino:\t%d\n", s.File.Inode))
+	return !isOther && s.fits(info) && s.isAt(dir+"/fd/"+fd)
 }
 
 func (s Search) isAt(path string) bool {
