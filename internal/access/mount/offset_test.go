@@ -160,14 +160,14 @@ func TestAWriteThatMayBeAnAppendFailsRatherThanReplaceAnothersBytes(t *testing.T
 		write(t, a+"/"+name, c.old)
 		log := open(t, a+"/"+name, os.O_WRONLY)
 		write(t, b+"/"+name, c.theirs)
-		check(t, appendByFlag(log, "ours;"))
+		check(t, submitWrite(t, log, "ours;", 0, unix.RWF_APPEND))
 		wantErr(t, log.Close(), syscall.EIO)
 		wantFile(t, a+"/"+name, c.theirs)
 	}
 
 	created := open(t, a+"/new", os.O_WRONLY|os.O_CREATE)
 	check(t, appendTo(b+"/new", "theirs;"))
-	check(t, appendByFlag(created, "ours;"))
+	check(t, submitWrite(t, created, "ours;", 0, unix.RWF_APPEND))
 	wantErr(t, created.Close(), syscall.EIO)
 	wantFile(t, a+"/new", "theirs;")
 }
@@ -197,4 +197,30 @@ func TestAnAppendByFlagUnderALockKeepsAnAppendWithNoLock(t *testing.T) {
 	check(t, appendByFlag(log, "ours;"))
 	check(t, log.Close())
 	wantFile(t, b+"/log", "first;theirs;ours;")
+}
+
+func TestAnAppendByFlagFollowsAnyVersion(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, old := range map[string]string{"empty": "", "rewritten": "first;", "longer": "a long first version;"} {
+		for _, flags := range []int{os.O_WRONLY, os.O_RDWR} {
+			write(t, a+"/"+name, old)
+			log := open(t, a+"/"+name, flags)
+			write(t, b+"/"+name, "other;theirs;")
+			check(t, errors.Join(appendByFlag(log, "ours;"), appendByFlag(log, "more;"), log.Close()))
+			wantFile(t, a+"/"+name, "other;theirs;ours;more;")
+		}
+	}
+}
+
+func TestAWriteWithNoAppendFailsRatherThanFollowAnUnseenAppend(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/file", "first;")
+	file := open(t, a+"/file", os.O_WRONLY|os.O_APPEND)
+	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("ours;")}, int64(len("first;")), unix.RWF_NOAPPEND)
+	if err == unix.EOPNOTSUPP {
+		cannotRun(t, err)
+	}
+	check(t, errors.Join(err, appendTo(b+"/file", "theirs;")))
+	wantErr(t, file.Close(), syscall.EIO)
+	wantFile(t, a+"/file", "first;theirs;")
 }

@@ -9,8 +9,10 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 // The kernel keeps a size for each node, which is old if another machine has appended. This
@@ -117,24 +119,50 @@ func (f *fileSystem) noteResize(n *node, size int64) {
 	n.kernelSize.include(size)
 }
 
-// isAppend reports whether a write belongs at the end of its file. The request has the descriptor's flags, and
-// not the call's. But the kernel gives an append its own size as the offset, so any other shows RWF_NOAPPEND.
-// One that lies between two such sizes fails: were the list incomplete, an append would overwrite another machine's.
-func (f *fileSystem) isAppend(n *node, in *fuse.WriteIn) (bool, error) {
+// A placement says where a write belongs.
+type placement int
+
+const (
+	// placedAtOffset is for a write that may yet have been meant for the end, if that is where it lies: see mayBeAppends.
+	placedAtOffset placement = iota
+	placedExactly            // it has RWF_NOAPPEND
+	placedAtEnd
+)
+
+// placeWrite finds that out. The request has the descriptor's flags, and not the call's. Those matter only at an offset
+// that the kernel may take for the end, and there the mount asks the call. It cannot ask io_uring, AIO or a thread that it may not trace.
+func (f *fileSystem) placeWrite(n *node, in *fuse.WriteIn) (placement, error) {
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return placedAtOffset, nil
+	}
 	offset := int64(in.Offset)
+	hasFlag := in.Flags&syscall.O_APPEND != 0
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	b := &n.kernelSize
-	hasFlag := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
-	if !hasFlag || offset != n.info.Size && !b.allow(offset) {
-		return false, nil
+	mayBeEnd := offset == n.info.Size || n.kernelSize.allow(offset)
+	// Writes that fill a new file or go on with a rewrite are most of all, and either answer puts them in the same place.
+	extendsOwnWrites := n.draft != nil && offset == n.info.Size && n.info.Size > 0 && !n.appended && !n.endMayMove
+	isAnEnd := offset == n.info.Size || n.kernelSize.mayHave(offset)
+	f.mu.Unlock()
+	if !mayBeEnd || extendsOwnWrites && !hasFlag {
+		return placedAtOffset, nil
 	}
-	isAnEnd := offset == n.info.Size || !b.known || offset <= b.vagueTo || slices.Contains(b.sizes, offset)
 	mayOvertakeAPart := in.Flags&syscall.O_DIRECT != 0
-	if !isAnEnd && !mayOvertakeAPart {
-		return false, syscall.ESTALE
+	switch flags := kernel.Thread(in.Pid).WriteFlags(); {
+	case flags&unix.RWF_APPEND != 0:
+		return placedAtEnd, nil
+	case flags&unix.RWF_NOAPPEND != 0:
+		return placedExactly, nil
+	case !hasFlag:
+		return placedAtOffset, nil
+	case !isAnEnd && !mayOvertakeAPart: // Were the list of sizes incomplete, an append would overwrite another machine's.
+		return placedAtOffset, syscall.ESTALE
 	}
-	return true, nil
+	return placedAtEnd, nil
+}
+
+// mayHave is allow that goes by the list.
+func (b *sizeBounds) mayHave(size int64) bool {
+	return !b.known || size <= b.vagueTo || slices.Contains(b.sizes, size)
 }
 
 // maxFormerEnds bounds how many a node remembers.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Alice appends records with RWF_APPEND and RWF_SYNC, in one call of 300 buffers each. Bob's appends must neither land inside them nor cut them short.
 # See journal/bugs/anothers-append-lands-inside-one-writev.md.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 mount_as alice; mount_as bob
 py <<'PY'

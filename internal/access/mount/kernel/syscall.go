@@ -31,6 +31,9 @@ type systemCall struct {
 // call returns the system call in which the thread is waiting, if that is known within a limit. A request can arrive
 // before its thread has gone to sleep. And before Linux 5.7 the file cannot be read until an execve has ended.
 func (t Thread) call(limit time.Duration) (c systemCall, known bool) {
+	if t == 0 || !procIsOurs() {
+		return c, false
+	}
 	ctx, stop := context.WithTimeout(context.Background(), limit)
 	defer stop()
 	lines := make(chan string, 1)
@@ -58,6 +61,14 @@ func (t Thread) IsNotRenaming() bool {
 	calls := []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_BIND, unix.SYS_OPENAT, unix.SYS_STATX}
 	c, known := t.call(5 * time.Second)
 	return known && slices.Contains(slices.Concat(calls, creatingCalls[runtime.GOARCH], readingCalls[runtime.GOARCH]), c.number)
+}
+
+// WriteFlags returns the RWF_ flags of the thread's pwritev2, or 0 if it is not known to be in one.
+func (t Thread) WriteFlags() uint64 {
+	if c, known := t.call(time.Second); known && c.number == unix.SYS_PWRITEV2 {
+		return c.args[5]
+	}
+	return 0
 }
 
 // IsOnlyReading reports whether the thread is known to be in stat, or to be opening something for reading.
