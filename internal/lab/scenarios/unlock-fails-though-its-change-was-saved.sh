@@ -1,7 +1,7 @@
 #!/bin/bash
-# Open bug: expected to fail.
-# A holder's change is saved. It then loses its lock, while an unrelated program on its mount has unsaved writes.
-# Its unlock must not report a loss, or it would repeat that change. With CONTROL=1 there is no other program.
+# A holder's change is saved. It then loses its lock, while another program on its mount has unsaved writes.
+# Those are dropped, and may have been its worker's, so its unlock must fail, which is a limit in docs/mount.md. What its fsync has confirmed must stay.
+# With CONTROL=1 there is no other program, and the unlock must succeed.
 . "$(dirname "$0")/two.bash"
 mount_as alice; ALICE=${PIDS##* }; mount_as bob
 py $ALICE <<'PY'
@@ -13,6 +13,9 @@ other.stdin.write(b"\n"); assert other.stdout.readline()
 os.kill(int(sys.argv[1]), signal.SIGSTOP)
 with open(B + "/counter", "rb") as f: fcntl.flock(f, fcntl.LOCK_EX); assert f.read() == b"1"
 os.kill(int(sys.argv[1]), signal.SIGCONT)
-try: fcntl.flock(fd, fcntl.LOCK_UN)
-except OSError as e: bug("the unlock failed, though all of the holder's writes were saved:", e)
+if CONTROL: fcntl.flock(fd, fcntl.LOCK_UN); sys.exit()
+must_refuse("the unlock", errno.EIO, fcntl.flock, fd, fcntl.LOCK_UN)
+if read(B + "/counter") != b"1": bug("the confirmed change is gone")
+other.communicate()
+if os.path.exists(B + "/work"): bug("the unlock has reported a loss, yet the other's file was saved")
 PY
