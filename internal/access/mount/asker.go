@@ -15,6 +15,7 @@ import (
 // For a rename, a thread looks up the old name and then the new one. If both give one node, the kernel takes them for
 // links, sends no request, and reports success. Another machine's rename between the two would so have a second winner.
 // Therefore a thread is not given a node under a second name by its very next lookup, unless it has used it, or both names are still links to it.
+// Threads with no number cannot be told apart, so for them no lookup is the next one. They get another node instead.
 
 const (
 	// hiddenAskTime is how long a lookup counts if its thread has no number, so that nothing says when it has been used.
@@ -59,7 +60,7 @@ func (n *node) noteAsker(found *finding) {
 	crowded := len(n.askers) >= manyAskers
 	n.askers = slices.DeleteFunc(n.askers, func(a asker) bool {
 		if a.thread == 0 {
-			return thread == 0 && (a.name == name || time.Since(a.at) > hiddenAskTime)
+			return thread == 0 && (a.name == name || crowded && time.Since(a.at) > hiddenAskTime)
 		}
 		return a.thread == thread || crowded && a.thread.HasEnded()
 	})
@@ -78,6 +79,15 @@ func (n *node) wasJustGivenTo(thread kernel.Thread) bool {
 	return n != nil && slices.ContainsFunc(n.askers, func(a asker) bool {
 		return a.thread == thread && (thread != 0 || time.Since(a.at) < hiddenAskTime)
 	})
+}
+
+// noteHiddenAnswer records that a lookup by a thread with no number is only now answered. The caller holds mu.
+func (n *node) noteHiddenAnswer(name alias) {
+	for i, a := range n.askers {
+		if a.thread == 0 && a.name == name {
+			n.askers[i].at = time.Now()
+		}
+	}
 }
 
 // hasMisled reports whether a stale view has just led a thread to n by a path that n is now known to have left. The caller holds mu.
@@ -117,7 +127,7 @@ func (f *fileSystem) renamer(n *node, found *finding) *asker {
 	for i, a := range n.askers {
 		isRecent := a.name == f.retries.asked.byThread[found.thread].previous
 		if a.thread == 0 {
-			isRecent = found.asked.Sub(a.at) < hiddenAskTime && !f.wasRefusedSince(found.dir, a.at)
+			isRecent = found.asked.Sub(a.at) < hiddenAskTime
 		}
 		wereLinks := !n.info.IsDir() && found.leadsTo(n) && found.info.Links < a.links // A rename keeps the count.
 		areLinks := slices.Contains(found.links, a.name)
@@ -126,12 +136,6 @@ func (f *fileSystem) renamer(n *node, found *finding) *asker {
 		}
 	}
 	return nil
-}
-
-// wasRefusedSince reports whether n, or a directory above it, has been refused to a thread with no number.
-// A call starts again only once, so what was looked up before that must not refuse the rest of its path. The caller holds mu.
-func (f *fileSystem) wasRefusedSince(n *node, t time.Time) bool {
-	return n != nil && (f.retries.refusedHidden[n].After(t) || f.wasRefusedSince(n.parent, t))
 }
 
 // confirmLinks finds which of the names that a lookup's thread has for a linked file still lead to it. The caller is inside the gate.
@@ -143,7 +147,8 @@ func (f *fileSystem) confirmLinks(ctx context.Context, found *finding) error {
 	f.mu.Lock()
 	for _, n := range f.nodesOf(found.info) {
 		for _, a := range n.askers {
-			if a.thread == found.thread && a.name != found.alias {
+			isPast := a.thread == 0 && found.asked.Sub(a.at) >= hiddenAskTime
+			if a.thread == found.thread && a.name != found.alias && !isPast {
 				names = appendNew(names, a.name)
 			}
 		}
@@ -158,21 +163,21 @@ func (f *fileSystem) confirmLinks(ctx context.Context, found *finding) error {
 	return ctx.Err()
 }
 
-// keepApart fails a lookup that has found n, if it may be the second of a rename. On ESTALE the kernel starts a call again, so a
-// rename then misses its old name, and other calls get n. It does not for the name that a call is to create. The caller holds mu.
-func (f *fileSystem) keepApart(n *node, found *finding) error {
+// keepApart comes when a lookup has found n, and sees to it that the answer cannot be the second of a rename. It returns n, or nil
+// for a new node, or fails. On ESTALE the kernel starts a call again, so a rename then misses its old name, and other calls get n.
+// It does not for the name that a call is to create. The caller holds mu.
+func (f *fileSystem) keepApart(n *node, found *finding) (*node, error) {
 	a := f.renamer(n, found)
 	switch {
 	case a == nil, found.thread.IsNotRenaming():
-		return nil
+		return n, nil
+	case found.thread == 0 && n.draft == nil && !found.hasCovers:
+		return nil, nil
+	case found.thread == 0: // A new node would lack those.
 	case f.kernelNames[found.alias] != nil && !a.refused:
 		a.refused = true // On an error for a name that it has, the kernel only repeats the lookup.
 	default:
 		n.forgetAsker(found.thread)
 	}
-	if found.thread == 0 {
-		maps.DeleteFunc(f.retries.refusedHidden, func(_ *node, at time.Time) bool { return time.Since(at) > hiddenAskTime })
-		f.retries.refusedHidden[n] = time.Now()
-	}
-	return syscall.ESTALE
+	return nil, syscall.ESTALE
 }

@@ -56,14 +56,18 @@ func TestTheSecondLookupOfARenameThatHasLostStartsItAgain(t *testing.T) {
 				source := b.walkTo("job")
 				bystander.walkTo("job")
 				b.applyAsBob(client.Rename("/job", "/taken"))
+				if thread == 0 {
+					lookups = 5 // Any number of others may ask first.
+				}
 				for range lookups {
 					var out fuse.EntryOut
 					status := b.fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: thread}}, "taken", &out)
-					if status != fuse.Status(syscall.ESTALE) {
+					getsOwnNode := thread == 0 && !c.written
+					if getsOwnNode && (!status.Ok() || out.NodeId == source) || !getsOwnNode && status != fuse.Status(syscall.ESTALE) {
 						t.Fatalf("the old name gave node %d, and the new one %d, %v", source, out.NodeId, status)
 					}
 				}
-				if b.walkTo("job") != 0 || b.walkTo("taken") != source {
+				if b.walkTo("job") != 0 || thread != 0 && b.walkTo("taken") != source {
 					t.Error("on the second try, the entry has not moved with its node")
 				}
 			})

@@ -65,6 +65,9 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 	if err == nil {
 		err = f.withFreshPages(ctx, n, func() {
 			n.fillEntry(out)
+			if who.Pid == 0 {
+				n.noteHiddenAnswer(asked)
+			}
 			n.kernelSize.noteLookup(who.Pid, n.info.Size)
 		})
 	}
@@ -80,6 +83,7 @@ func (f *fileSystem) lookup(ctx context.Context, thread kernel.Thread, dir *node
 	f.mu.Lock()
 	f.retries.asked.note(thread, alias{dir, name})
 	f.mu.Unlock()
+	question := finding{alias: alias{dir, name}, thread: thread, asked: time.Now()}
 	for awaitsClose := true; ; {
 		if err := f.gatherTwins(ctx, dir); err != nil {
 			return nil, err
@@ -91,7 +95,7 @@ func (f *fileSystem) lookup(ctx context.Context, thread kernel.Thread, dir *node
 			return nil, err
 		}
 		err = f.enter(ctx, 1, func() (err error) {
-			n, err = f.lookupSaved(ctx, thread, dir, name, awaitsClose)
+			n, err = f.lookupSaved(ctx, question, awaitsClose)
 			return err
 		})
 		if err == errClosing {
@@ -118,11 +122,12 @@ type finding struct {
 	hasCovers bool
 }
 
-func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir *node, name string, awaitsClose bool) (*node, error) {
+func (f *fileSystem) lookupSaved(ctx context.Context, found finding, awaitsClose bool) (*node, error) {
+	dir, name := found.dir, found.name
 	known := f.child(dir, name)
 	confirmed := f.leaseConfirms(known) && (dir.isRoot() || f.leaseConfirms(dir))
 	f.mu.Lock()
-	found := finding{alias: alias{dir, name}, thread: thread, asked: time.Now(), began: f.serial}
+	found.began = f.serial
 	if confirmed && dir.children[name] == known && f.renamer(known, &found) == nil {
 		defer f.mu.Unlock()
 		known.fromView = false
@@ -177,7 +182,7 @@ func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir 
 		err = syscall.ESTALE // A second node would lack them.
 	}
 	if n != nil {
-		err = f.keepApart(n, &found)
+		n, err = f.keepApart(n, &found)
 	}
 	if err != nil {
 		return nil, err

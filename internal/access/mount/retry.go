@@ -25,9 +25,7 @@ const hiddenRetryTime = 5 * time.Second
 type retries struct {
 	byThread map[kernel.Thread]*node // what each was refused, until its next open
 	hidden   map[uint64]race         // by the file's ID
-	// These are for lookups that may be a rename's: see asker.go.
-	asked         *lastAsked
-	refusedHidden map[*node]time.Time // when each was last refused to a thread with no number
+	asked    *lastAsked              // for lookups that may be a rename's: see asker.go
 }
 
 // A race is when a file was last seen to change while it was open.
@@ -40,10 +38,9 @@ func (r race) isOver() bool { return time.Since(r.at) >= hiddenRetryTime }
 
 func newRetries() retries {
 	return retries{
-		byThread:      map[kernel.Thread]*node{},
-		hidden:        map[uint64]race{},
-		asked:         &lastAsked{byThread: map[kernel.Thread]askedNames{}},
-		refusedHidden: map[*node]time.Time{},
+		byThread: map[kernel.Thread]*node{},
+		hidden:   map[uint64]race{},
+		asked:    &lastAsked{byThread: map[kernel.Thread]askedNames{}},
 	}
 }
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The mount runs in a PID namespace of its own, as in a container, and a program outside gets a harmless signal while the servers
-# are slow. Neither its open with O_EXCL nor its append with O_SYNC may fail. CONTROL=1: the mount shares the program's PID namespace.
+# are slow. Neither its stat nor its open may fail. CONTROL=1: the mount shares the program's PID namespace.
 . "$(dirname "$0")/two.bash"
 mount --make-rprivate / && mount --bind $T $T && mount --make-shared $T || exit 2
 apart="unshare --pid --kill-child --mount --propagation unchanged --mount-proc"; [ "$CONTROL" = 1 ] && apart=
@@ -12,17 +12,16 @@ nodes = list(map(int, sys.argv[1:])); signal.signal(signal.SIGCHLD, lambda *_: N
 def tell(what):
     for pid in nodes: os.kill(pid, what)
 def slowly(call):
-    for _ in range(60): os.listdir("."); time.sleep(.05)  # so that it has a lease, and the lookups need no server
     tell(signal.SIGSTOP); resume = threading.Timer(.8, tell, [signal.SIGCONT]); resume.start()
     threading.Timer(.3, signal.pthread_kill, [threading.get_ident(), signal.SIGCHLD]).start()
     try: call()
     except OSError as e: return errno.errorcode[e.errno]
     finally: resume.join()
-os.mkdir(A + "/d"); os.chdir(A + "/d"); save("log", b"")
-claim = slowly(lambda: os.close(os.open("lock", os.O_WRONLY | os.O_CREAT | os.O_EXCL)))
-log = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_SYNC)
-append = slowly(lambda: os.write(log, b"pay\n"))
-if append: os.write(log, b"pay\n")
-os.close(log); text = read(B + "/d/log")
-if claim or append: bug(f"after SIGCHLD the only O_EXCL open got {claim}, an append got {append}, and with its retry the log is", text)
+import ctypes
+save(B + "/f", b"text"); libc = ctypes.CDLL(None, use_errno=True) # Python would repeat an interrupted call.
+def checked(result):
+    if result < 0: raise OSError(ctypes.get_errno(), "")
+looked = slowly(lambda: os.stat(A + "/f"))
+opened = slowly(lambda: checked(libc.open(f"{A}/f".encode(), os.O_RDONLY)))
+if looked or opened: bug(f"after SIGCHLD a stat got {looked}, and an open {opened}")
 PY

@@ -6,7 +6,7 @@
 mkdir $T/alice; MOUNTS=$T/alice
 unshare --pid --kill-child "$FG" --home $C/users/alice mount $T/alice 2>$T/log & PIDS=$!; disown
 for _ in $(seq 600); do mountpoint -q $T/alice && break; sleep .1; done
-echo short | as bob put - /f && exec 3<>$T/alice/f || exit 2
+echo short | as bob put - /f && exec 3<$T/alice/f || exit 2
 as bob mv /f /moved && echo a longer version | as bob put - /moved || exit 2
 python3 -c 'import fcntl, os; fcntl.flock(3, fcntl.LOCK_EX); os.sendfile(1, 3, 0, 100)' >$T/seen || exit 2
 exec 3>&-

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The mount runs in a PID namespace of its own. A program outside calls mkdir while the servers are away. SIGKILL must end it.
+# The mount runs in a PID namespace of its own. A program outside calls stat while the servers are away. SIGKILL must end it.
 # CONTROL=1: the mount shares the program's PID namespace.
 . "$(dirname "$0")/two.bash"
 mount --make-rprivate / && mount --bind $T $T && mount --make-shared $T || exit 2
@@ -10,12 +10,10 @@ MOUNTS="$MOUNTS $T/alice $T"
 py $(cat $C/nodes/*/pid) <<'PY'
 def tell(what):
     for pid in sys.argv[1:]: os.kill(int(pid), what)
-os.mkdir(A + "/d"); os.chdir(A + "/d")
-for _ in range(80): os.listdir("."); time.sleep(.05)  # so that it has a lease, and the lookup needs no server
 tell(signal.SIGSTOP)
-child = subprocess.Popen(["mkdir", "new"]); time.sleep(1); child.kill()
+child = subprocess.Popen(["stat", A + "/new"]); time.sleep(1); assert child.poll() is None; child.kill()
 try: child.wait(20)
 except subprocess.TimeoutExpired: pass
 tell(signal.SIGCONT)
-if child.returncode is None: bug("mkdir is still there 20 s after SIGKILL")
+if child.returncode is None: bug("stat is still there 20 s after SIGKILL")
 PY

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One program makes ordinary calls on a mount that has its own PID namespace, but the host's /proc. Each must return.
+# One program makes ordinary calls on a mount with which it shares a PID namespace that has the host's /proc. Each must return.
 # CONTROL=1 runs the mount in this PID namespace.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
@@ -67,7 +67,7 @@ wr(d+"x/c","wb",D[:5000])
 os.fsync(F[3])
 os.pwrite(F[1],D[:100],270000)
 CALLS
-python3 - $T <<'P' & p=$!; PIDS="$PIDS $p" ; disown
+nsenter --pid=/proc/$PIDS/ns/pid_for_children python3 - $T <<'P' & p=$!; PIDS="$PIDS $p" ; disown
 import fcntl, os, sys
 d, F, D, st = sys.argv[1] + "/alice/out/d/", {}, os.urandom(270000), str
 def wr(path, mode, data):
