@@ -307,7 +307,7 @@ func (f *fileSystem) truncateByPath(ctx context.Context, n *node, in *fuse.SetAt
 	if err := f.admit(ctx, n, toSize(in.Size)); err != nil {
 		return err
 	}
-	return f.finish(ctx, n, func() error {
+	return n.finish(ctx, func() error {
 		cutsOffAppends := n.draft != nil && !n.draft.positioned && int64(request.Size) <= n.draft.kept
 		if err := f.save(f.life, n); err != nil && !(cutsOffAppends && errors.Is(err, client.ErrOverQuota)) {
 			return err

@@ -279,7 +279,7 @@ func (f *fileSystem) dropIfMisfit(ctx context.Context, n *node, newer *client.In
 	if n.draft.isRewrite() || f.isBehind(n) {
 		return nil
 	}
-	if fits, err := f.fitsOnto(ctx, n.draft, newer); fits || err != nil {
+	if fits, err := (overtaking{f, n, *newer}).isSameText(ctx); fits || err != nil {
 		return err
 	}
 	f.keepCopy(n, errOvertakenDraft)
@@ -394,16 +394,6 @@ func (f *fileSystem) rebaseEmptiedLog(ctx context.Context, d *draft, newer *clie
 	}
 	rebased.appendedBytes = d.size
 	return rebased, nil
-}
-
-// fitsOnto reports whether a newer version is still the text that the draft has edited, and not one that has replaced it.
-func (f *fileSystem) fitsOnto(ctx context.Context, d *draft, newer *client.Info) (bool, error) {
-	base := d.base.Info()
-	then, now := saveCountsOf(&base), saveCountsOf(newer)
-	if now.Edits != then.Edits {
-		return newer.Size-base.Size >= int64(now.Appends-then.Appends), nil
-	}
-	return f.client.OpenInfo(*newer).HasPrefix(ctx, d.base)
 }
 
 // wasOnlyAppendedTo reports whether counted appends lead from a version to a newer one.

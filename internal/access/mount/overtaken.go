@@ -114,7 +114,18 @@ func (o overtaking) draftFitsOntoIt(ctx context.Context) (bool, error) {
 	case d.merges() || d.isBare() || isBehind:
 		return true, nil
 	}
-	return f.fitsOnto(ctx, d, &o.newer)
+	return o.isSameText(ctx)
+}
+
+// isSameText reports whether the newer version is still the text that the draft has edited, and not one that has replaced it.
+func (o overtaking) isSameText(ctx context.Context) (bool, error) {
+	d := o.node.draft
+	base := d.base.Info()
+	then, now := saveCountsOf(&base), saveCountsOf(&o.newer)
+	if now.Edits != then.Edits {
+		return o.newer.Size-base.Size >= int64(now.Appends-then.Appends), nil
+	}
+	return o.fs.client.OpenInfo(o.newer).HasPrefix(ctx, d.base)
 }
 
 // disturbsReaders reports whether a descriptor that has no part in the draft would go on reading in another version.

@@ -14,13 +14,13 @@ import (
 // See journal/an-overtaken-rewrite-fails.md.
 
 // noteRewriting comes before a write, and records which saves a rewrite is known to follow. The caller holds n's lock.
-func (f *fileSystem) noteRewriting(n *node, by author) {
+func (n *node) noteRewriting(c *client.Client, by author) {
 	switch d := n.draft; {
 	case d == nil || !d.isRewrite():
 	case by.mapped: // Its pages may have been changed long ago.
 		d.cut.writesFollow = 0
 	case len(d.written) == 0:
-		d.cut.writesFollow = f.client.Status().Head.Size
+		d.cut.writesFollow = c.Status().Head.Size
 	}
 }
 

@@ -186,7 +186,7 @@ func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error 
 		if f.mayJoin(n, kind) {
 			return nil
 		}
-		err := f.finish(ctx, n, func() error { return f.save(f.life, n) })
+		err := n.finish(ctx, func() error { return f.save(f.life, n) })
 		go f.dropStalePages(n) // The kernel may have locked a page for this request.
 		if err != nil && !wasDropped(err) {
 			return err
@@ -296,7 +296,7 @@ func (f *fileSystem) saveAtClose(ctx context.Context, n *node, in *fuse.FlushIn)
 		return nil
 	}
 	handle, owner := in.Fh, in.LockOwner // The save may outlive the kernel's request.
-	return f.finish(ctx, n, func() error {
+	return n.finish(ctx, func() error {
 		err := f.save(f.life, n)
 		if bystander {
 			return nil // All that it wrote is saved, and an error would have it write that again.
