@@ -147,6 +147,8 @@ type Entry struct {
 	Saves   []Applied
 	Tickets []format.DeviceID // the devices that had any
 	Took    time.Duration
+	// VouchLag is how much longer than at best the fastest voucher now takes over an epoch.
+	VouchLag time.Duration
 }
 
 // Applied is what one save came to.
@@ -164,14 +166,14 @@ func (s *Scheduler) Charge(e Entry, now time.Time) {
 	s.solitude.note(e.Tickets, now)
 	s.nodeTime.advance(now)
 	s.ration.countHeavyUsers(now)
-	perCost := s.tariff.timePerCost(e)
+	price := s.tariff.priceOf(e)
 	hasSolitary := s.solitude.hasLasted() && !s.ration.hasReplayer(now)
 	for _, v := range e.Saves {
 		a := s.account(v.User)
 		isSolitary := hasSolitary && v.Device == s.solitude.device
 		a.history = s.ration.charge(a.history, v, isSolitary, now)
 		if !isSolitary {
-			s.nodeTime.charge(&a.nodeTime, time.Duration(perCost*float64(saveCost+v.Cost)), now)
+			s.nodeTime.charge(&a.nodeTime, price.of(v), now)
 		}
 	}
 }

@@ -63,6 +63,21 @@ func TestFloodersShareWhatOthersLeave(t *testing.T) {
 	}
 }
 
+func TestBulkLoadsLeaveRoomAtSlowVouchers(t *testing.T) {
+	s := newSim(t)
+	s.replay = 3
+	others := s.add(100, device{rate: 1})
+	s.add(4, device{window: 8, changes: 500})
+	s.run(time.Second)
+	const length = 3 * time.Second
+	s.run(length)
+	used := s.replay * s.working.Seconds() / length.Seconds()
+	t.Logf("%.0f%% of the voucher's time is used, and the others' p99 is %v", 100*used, p99(others))
+	if used < 0.5 || p99(others) > 75*time.Millisecond {
+		t.Error("the loads get too little, or the others wait behind them")
+	}
+}
+
 func TestAUserGainsNothingByMoreDevicesOrLargerUpdates(t *testing.T) {
 	s := newSim(t)
 	plain := s.add(4, device{window: 256})
@@ -119,7 +134,7 @@ func TestAPoolServesAllDebtorsAlike(t *testing.T) {
 		user, took := rng.IntN(len(shares)), time.Duration(rng.IntN(3000))*time.Microsecond
 		p.charge(&shares[user], took, now)
 		debts[user] += took
-		passed := rng.IntN(1100) * 4
+		passed := rng.IntN(1600) * 4
 		now = now.Add(time.Duration(passed) * time.Microsecond)
 		p.advance(now)
 		for left, skipped := int(float64(passed)*usablePart), 0; left > 0 && skipped < len(debts); turn = (turn + 1) % len(debts) {

@@ -8,7 +8,7 @@ import (
 const (
 	// Saves may fill this part of the time. Debts are paid off more slowly than the node
 	// works, so the queue forms here, where it is fair, and not in the log.
-	usablePart = 0.75
+	usablePart = 0.5
 	// A node that is paused or swapped out seems to take long, so no debt grows beyond this.
 	maxDebt = 500 * time.Millisecond
 	// While the node has next to nothing to charge, waiting helps nobody, so debts are halved

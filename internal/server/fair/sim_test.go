@@ -21,6 +21,7 @@ type sim struct {
 	ordering time.Duration // from a node to the log
 	perEntry time.Duration
 	slowness float64 // 1 is a machine that applies 20,000 small saves a second
+	replay   float64 // how many times as long a voucher takes
 	stalls   bool    // one entry in a hundred waits up to 50 ms for a CPU
 
 	now     time.Time
@@ -29,6 +30,9 @@ type sim struct {
 	took    time.Duration
 	doneAt  time.Time
 	working time.Duration // on saves, in all
+
+	unvouched []*save
+	vouchedAt time.Time // when the voucher will have caught up
 }
 
 // A device either saves at a rate, or keeps a window full.
@@ -40,7 +44,8 @@ type device struct {
 	changes int
 
 	queued   []*save
-	onItsWay int
+	onItsWay int // to the end of its entry
+	open     int // to its vouch
 	isHeld   bool
 
 	holds int // times that it was told to wait
@@ -49,9 +54,9 @@ type device struct {
 }
 
 type save struct {
-	from              *device
-	deposit           Deposit
-	arrived, loggedAt time.Time
+	from                         *device
+	deposit                      Deposit
+	arrived, loggedAt, vouchedAt time.Time
 }
 
 const step = 100 * time.Microsecond
@@ -91,14 +96,20 @@ func (s *sim) run(length time.Duration) {
 			s.endEntry()
 			s.beginEntry()
 		}
+		for ; len(s.unvouched) > 0 && !s.now.Before(s.unvouched[0].vouchedAt); s.unvouched = s.unvouched[1:] {
+			v := s.unvouched[0]
+			v.from.open--
+			v.from.waits = append(v.from.waits, s.now.Sub(v.arrived))
+		}
 	}
 }
 
 func (s *sim) arrive(d *device) bool {
-	count := max(d.window-len(d.queued)-d.onItsWay, 0)
+	count := max(d.window-d.open, 0)
 	if d.rate > 0 && s.rng.Float64() < d.rate*step.Seconds() {
 		count++
 	}
+	d.open += count
 	for range count {
 		d.queued = append(d.queued, &save{from: d, arrived: s.now})
 	}
@@ -137,7 +148,9 @@ func (s *sim) beginEntry() {
 }
 
 func (s *sim) endEntry() {
-	e := Entry{Took: s.took}
+	lag := max(s.vouchedAt.Sub(s.now), 0) + time.Duration(s.replay*float64(s.took-s.perEntry))
+	s.vouchedAt = s.now.Add(lag)
+	e := Entry{Took: s.took, VouchLag: lag}
 	for _, v := range s.entry {
 		e.Saves = append(e.Saves, Applied{User: v.from.user, Bytes: 100 * v.from.changes, Cost: 4000 * v.from.changes})
 	}
@@ -147,8 +160,9 @@ func (s *sim) endEntry() {
 	for _, v := range s.entry {
 		v.from.node.Refund(&v.deposit)
 		v.from.onItsWay--
-		v.from.waits = append(v.from.waits, s.now.Sub(v.arrived))
+		v.vouchedAt = s.vouchedAt
 	}
+	s.unvouched = append(s.unvouched, s.entry...)
 	for _, v := range s.entry {
 		s.release(v.from)
 	}

@@ -20,6 +20,9 @@ const (
 	// counts up to maxSurcharge times. That reins in a new flood sooner.
 	longCost     = 8 << 20
 	maxSurcharge = 4
+	// Vouchers take up to about this many times as long as a node over an update with many changes. For small
+	// saves their lag counts for nothing, since it is then more likely a wait for a CPU, which no throttle shortens.
+	maxReplayFactor = 4
 )
 
 // A tariff turns saves into the node's time.
@@ -33,14 +36,22 @@ func (t *tariff) deposit(v Save) time.Duration {
 	return time.Duration((1 + t.extra) * float64(usual))
 }
 
-// timePerCost returns the nanoseconds to charge for each unit of an entry's cost, and learns from the entry.
-func (t *tariff) timePerCost(e Entry) float64 {
+// A price is in nanoseconds for a unit of the meter.
+type price struct{ small, bulk float64 }
+
+func (p price) of(v Applied) time.Duration {
+	small := min(v.Cost, saveCost)
+	return time.Duration(p.small*float64(saveCost+small) + p.bulk*float64(v.Cost-small))
+}
+
+// priceOf returns what to charge for an entry's saves, and learns from the entry.
+func (t *tariff) priceOf(e Entry) price {
 	cost := 0.0
 	for _, v := range e.Saves {
 		cost += float64(saveCost + v.Cost)
 	}
-	if cost <= freeCost {
-		return 0
+	if cost <= freeCost || e.Took <= 0 {
+		return price{}
 	}
 	perCost := float64(e.Took) / cost
 	// It rises slowly and falls fast, since an entry that had to wait for a CPU says nothing about the next.
@@ -48,5 +59,7 @@ func (t *tariff) timePerCost(e Entry) float64 {
 	t.extra = min((t.extra+extra)/2, t.extra+(1+t.extra)/16)
 
 	surcharge := min(max(cost/longCost, 1), maxSurcharge)
-	return perCost * surcharge * (cost - freeCost) / cost
+	replayFactor := min(max(float64(e.VouchLag)/float64(e.Took), 1), maxReplayFactor)
+	charged := perCost * (cost - freeCost) / cost
+	return price{small: charged * surcharge, bulk: charged * max(surcharge, replayFactor)}
 }

@@ -95,11 +95,12 @@ type voucherScheduler struct {
 	loner       *session      // the last that lost patience
 	holding     bool          // the followers are behind: see savesWait
 
-	past    [lateAfter / tickEvery]sizeSample // at the last ticks, oldest first
-	sampled time.Time
-	pace    atomic.Int64 // see Pace
-	atWork  crowd
-	delay   vouchDelay
+	past     [lateAfter / tickEvery]sizeSample // at the last ticks, oldest first
+	sampled  time.Time
+	pace     atomic.Int64 // see Pace
+	vouchLag atomic.Int64 // the excess of delay, for use outside the mutex
+	atWork   crowd
+	delay    vouchDelay
 }
 
 type sizeSample struct{ due, vouched uint64 }
@@ -112,6 +113,7 @@ func (f *Frontend) sample(now time.Time) {
 	f.past[len(f.past)-1], f.sampled = sizeSample{f.due, f.vouched.Size}, now
 	f.delay.tick(f.seats)
 	f.adjustPace(now)
+	f.vouchLag.Store(int64(f.delay.excess(now)))
 	f.Ledger.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].due {
 		f.silence, f.advanced = f.silence*99/100, now

@@ -90,7 +90,7 @@ func (f *Frontend) charge(epochs []*ledger.Epoch, now time.Time) {
 	if !f.isCurrent.Load() {
 		return // a node that catches up applies epochs faster than they were made
 	}
-	var entry fair.Entry
+	entry := fair.Entry{VouchLag: time.Duration(f.vouchLag.Load())}
 	for _, e := range epochs {
 		for i, bytes := range e.Bytes {
 			s := &e.Counted[i].Structure
