@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open bug: expected to fail.
 # Two nodes are moved in turn as the manual says, while colleagues work. Each command must succeed. CONTROL=1 has three nodes.
 . "$(dirname "$0")/nodes.bash"
 nodes="0 1"; [ -z "$CONTROL" ] || nodes="0 1 2"
