@@ -27,6 +27,13 @@ type place struct {
 	Endpoint       string        // if empty, the present one
 	Node           format.NodeID // since an endpoint may mean another store on another machine
 	Start          uint64        `json:",omitempty"` // how many earlier starts of the node have used the place
+	Region         string        `json:",omitempty"` // if empty, the store is asked
+}
+
+// identity leaves out what may differ between two starts at one place.
+func (p place) identity() place {
+	p.Start, p.Region = 0, ""
+	return p
 }
 
 // record returns the place as it is kept on disk. Its hash names the stamp.
@@ -46,6 +53,7 @@ type places struct {
 	recording  sync.Mutex
 	hasPresent atomic.Bool // since this start or an earlier one
 	present    place       // as this start records it
+	replaced   *place      // the record of the last start there, if any
 	isStamped  atomic.Bool // since this start
 }
 
@@ -76,20 +84,21 @@ func (s *Store) loadPlaces() (_ *places, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, records.Close()) }()
-	used := &places{present: place{Bucket: s.S3.Bucket, Prefix: s.S3.Prefix, Endpoint: s.S3.Endpoint, Node: s.Self}}
+	used := &places{present: place{Bucket: s.S3.Bucket, Prefix: s.S3.Prefix, Endpoint: s.S3.Endpoint, Node: s.Self, Region: s.S3.Region}}
 	starts := lastStarts(records)
-	if last, wasUsed := starts[used.present]; wasUsed {
+	if last, wasUsed := starts[used.present.identity()]; wasUsed {
 		used.hasPresent.Store(true)
-		used.present.Start = last + 1
+		used.present.Start = last.Start + 1
+		used.replaced = &last
 	}
-	for p, last := range starts {
-		p.Start = last
+	for _, p := range starts {
 		p.Endpoint = cmp.Or(p.Endpoint, s.S3.Endpoint)
 		config := s.S3.Config
 		config.Endpoint, config.Bucket, config.Prefix = p.Endpoint, p.Bucket, p.Prefix
 		if config == s.S3.Config {
 			continue
 		}
+		config.Region = p.Region
 		b, err := bucket.New(config)
 		if err != nil {
 			return nil, err
@@ -101,28 +110,27 @@ func (s *Store) loadPlaces() (_ *places, err error) {
 	return used, nil
 }
 
-// lastStarts returns the highest Start that is recorded for each place.
-func lastStarts(records *pack.Store) map[place]uint64 {
-	starts := map[place]uint64{}
+// lastStarts returns the record with the highest Start for the identity of each place.
+func lastStarts(records *pack.Store) map[place]place {
+	starts := map[place]place{}
 	for info := range records.All() {
 		var p place
 		if data, _ := records.Get(info.Hash); json.Unmarshal(data, &p) != nil {
 			continue
 		}
-		start := p.Start
-		p.Start = 0
-		starts[p] = max(starts[p], start)
+		if p.Start >= starts[p.identity()].Start {
+			starts[p.identity()] = p
+		}
 	}
 	return starts
 }
 
-// save replaces the record of the start before.
-func (p place) save(ctx context.Context, records *pack.Store) error {
-	if err := records.Put([]pack.Block{p.record()}); err != nil || p.Start == 0 {
+// savePresent replaces the record of the start before.
+func (used *places) savePresent(ctx context.Context, records *pack.Store) error {
+	if err := records.Put([]pack.Block{used.present.record()}); err != nil || used.replaced == nil {
 		return err
 	}
-	p.Start--
-	return removeForGood(ctx, records, p.record().Hash)
+	return removeForGood(ctx, records, used.replaced.record().Hash)
 }
 
 // recordPlace stamps the store first, so that the node remembers none that it has never reached.
@@ -141,7 +149,7 @@ func (s *Store) recordPlace(ctx context.Context) error {
 	}
 	records, err := pack.Open(s.fs, s.placesDir())
 	if err == nil {
-		err = errors.Join(used.present.save(ctx, records), records.Close())
+		err = errors.Join(used.savePresent(ctx, records), records.Close())
 	}
 	if err != nil { // uploads must go on, as they are what empties a full disk
 		s.Logger.Warn("cannot record this node's endpoint, bucket and prefix", "error", err)

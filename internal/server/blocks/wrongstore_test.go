@@ -2,7 +2,9 @@ package blocks
 
 import (
 	"errors"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -87,6 +89,45 @@ func TestCorrectingTheOnlyEndpointLosesNoBlock(t *testing.T) {
 	}
 	c.nodes[0].rescue(blockrpc.Names{{Hash: name}})
 	c.eventually("it is in the right store", func() bool { has, _ := c.nodes[0].remote.Has(c.ctx, name); return has })
+}
+
+// A signature names its region. Records of earlier releases have none, like those of a node that was given none.
+func TestAFormerPlaceIsReadInItsOwnRegion(t *testing.T) {
+	t.Parallel()
+	for _, region := range []string{"west", ""} {
+		store, config := memorys3.Start(t)
+		west := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.Contains(r.Header.Get("Authorization"), "/west/") {
+				store.ServeHTTP(w, r)
+				return
+			}
+			w.WriteHeader(http.StatusBadRequest)
+			if region == "" {
+				io.WriteString(w, "<Error><Code>AuthorizationHeaderMalformed</Code><Region>west</Region></Error>")
+			}
+		}))
+		t.Cleanup(west.Close)
+		config.Endpoint, config.Region = west.URL, region
+		c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+		_, intended := memorys3.Start(t)
+		name := c.putAndMove(intended)
+		if _, err := c.nodes[0].fetch(c.ctx, name, nil); err != nil {
+			t.Errorf("with the region %q: %v", region, err)
+		}
+	}
+}
+
+func TestCorrectingOnlyTheRegionMakesNoFormerPlace(t *testing.T) {
+	t.Parallel()
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	config.Region = "there"
+	for range 2 {
+		c.putAndMove(config)
+		if used := c.nodes[0].remote.places; len(used.former) > 0 || !used.hasPresent.Load() {
+			t.Errorf("the node has the former places %v", used.former)
+		}
+	}
 }
 
 // putAndMove has a sole node store a block, and restarts it with other settings and no cache.

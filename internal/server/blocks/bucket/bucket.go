@@ -21,7 +21,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"path"
 	"strings"
 	"sync"
@@ -35,16 +34,6 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/sys/dial"
 )
-
-// Config names a bucket that exists.
-type Config struct {
-	Endpoint             string // such as https://s3.example.com
-	Region               string // may be empty
-	Bucket               string
-	Prefix               string // of every key; each file system needs its own
-	AccessKey, SecretKey string
-	SessionToken         string // goes with temporary keys
-}
 
 // A Bucket is safe for concurrent use. When the store fails, its errors wrap
 // blockrpc.ErrBackend, blockrpc.ErrBusy or blockrpc.ErrFull.
@@ -62,15 +51,13 @@ type Bucket struct {
 
 // New checks c. It does not contact the store, which may be down for now.
 func New(c Config) (*Bucket, error) {
-	u, err := url.Parse(c.Endpoint)
-	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("the S3 endpoint must look like https://host[:port], not %q", c.Endpoint)
+	u, err := parseEndpoint(c.Endpoint)
+	if err != nil {
+		return nil, err
 	}
-	if u.User != nil || strings.Trim(u.Path, "/") != "" || u.RawQuery != "" {
-		return nil, fmt.Errorf("the S3 endpoint can have nothing but a host and a port, as in %s://%s", u.Scheme, u.Host)
-	}
-	if c.Bucket == "" {
-		return nil, errors.New("the S3 bucket must be named")
+	c = c.trimmed()
+	if err := c.check(); err != nil {
+		return nil, err
 	}
 	transport, err := minio.DefaultTransport(u.Scheme == "https")
 	if err != nil {
@@ -91,8 +78,14 @@ func New(c Config) (*Bucket, error) {
 		return nil, fmt.Errorf("the S3 endpoint: %w", err)
 	}
 	options.MaxRetries = 1
-	b.once, err = minio.New(u.Host, &options)
-	return b, err
+	if b.once, err = minio.New(u.Host, &options); err != nil {
+		return nil, err
+	}
+	// Otherwise the library swaps any host of Amazon's for a dual-stack one.
+	isDualStack := strings.Contains(u.Host, ".dualstack.")
+	b.client.SetS3EnableDualstack(isDualStack)
+	b.once.SetS3EnableDualstack(isDualStack)
+	return b, nil
 }
 
 func (b *Bucket) key(folder, rest string) string { return path.Join(b.prefix, folder) + "/" + rest }

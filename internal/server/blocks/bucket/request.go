@@ -33,6 +33,7 @@ var (
 	throttledCodes = []string{
 		"SlowDown", "SlowDownRead", "SlowDownWrite", "TooManyRequests",
 		"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled",
+		"503 Slow Down", // the status line, which is all that Amazon S3 can tell a HEAD
 	}
 )
 
@@ -59,7 +60,7 @@ func isThrottled(err error) bool {
 	return r.StatusCode == http.StatusTooManyRequests || slices.Contains(throttledCodes, r.Code)
 }
 
-// mayBeThrottled also holds for a bare 503. That is all that a HEAD can be told, but a gateway says it too if the store is down.
+// mayBeThrottled also holds for a bare 503. That is all that some stores tell a HEAD, but a gateway says it too if the store is down.
 func mayBeThrottled(err error) bool {
 	return isThrottled(err) || responseOf(err).StatusCode == http.StatusServiceUnavailable
 }
@@ -124,7 +125,7 @@ func (b *Bucket) cancelIfSilent(ctx context.Context, cancel func(), silence time
 	context.AfterFunc(ctx, func() { timer.Stop() })
 }
 
-// probe takes no slot, since large transfers may hold them all.
+// probe takes no slot, since large transfers may hold them all. It is no HEAD, whose refusal need not say why.
 func (b *Bucket) probe() {
 	if !b.probing.TryLock() {
 		return
@@ -132,7 +133,10 @@ func (b *Bucket) probe() {
 	defer b.probing.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
 	defer cancel()
-	_, err := b.once.StatObject(ctx, b.name, b.key("clock", "probe"), minio.StatObjectOptions{})
+	body, _, _, err := minio.Core{Client: b.once}.GetObject(ctx, b.name, b.key("clock", "probe"), minio.GetObjectOptions{})
+	if err == nil {
+		body.Close()
+	}
 	b.noteAnswer(err)
 }
 

@@ -27,6 +27,7 @@ type site struct {
 	*bucket.Bucket
 	t             *testing.T
 	name          string
+	config        bucket.Config
 	owner         *minio.Client // which goes round the gateway
 	setVersioning func(memorys3.Versioning)
 	store         http.Handler
@@ -70,6 +71,7 @@ func newSite(t *testing.T, config bucket.Config) *site {
 	gateway := httptest.NewServer(s)
 	t.Cleanup(gateway.Close)
 	config.Endpoint = gateway.URL
+	s.config = config
 	s.Bucket, err = bucket.New(config)
 	must(t, err)
 	return s
