@@ -47,6 +47,8 @@ var (
 	ErrTooManyLocks = device.ErrTooManyLocks
 	// ErrExpired means that a state is older than the policy has servers keep.
 	ErrExpired = device.ErrExpired
+	// ErrUnswept means that some node may still hold the contents of versions that have expired.
+	ErrUnswept = errors.New("versions that have expired may not be erased yet")
 	// ErrUnprotected means that an old state has something where a protected
 	// directory is now, which none of its writers signed.
 	ErrUnprotected = device.ErrUnprotected
@@ -149,7 +151,7 @@ var kinds = []error{
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
 	ErrLocked, ErrLockLost, ErrTooManyLocks,
 	ErrConflict, ErrPinned, ErrCrossZone, ErrTooLarge, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated, ErrUnprotected,
-	ErrTooManyLinks, ErrUnaudited, ErrLostHistory, ErrLostRule, ErrUntraced, ErrOverQuota, ErrPurged,
+	ErrTooManyLinks, ErrUnaudited, ErrLostHistory, ErrLostRule, ErrUntraced, ErrOverQuota, ErrPurged, ErrUnswept,
 }
 
 // causes are the errors of lower layers that have a kind without being one.

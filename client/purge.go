@@ -98,8 +98,13 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 // It fails with [ErrConflict] if one has been saved again since the plan.
 //
 // From its start, no save can name the versions. If it is cut short, that lasts until the policy next changes.
+//
+// It ends with [Client.AwaitSweeps]. If that fails with [ErrUnswept], the plan's versions are purged all the same.
 func (c *Client) Purge(ctx context.Context, plan *Purge) error {
-	return fail("purge", plan.path, c.purge(ctx, plan, c.checkPlan))
+	if err := c.purge(ctx, plan, c.checkPlan); err != nil {
+		return fail("purge", plan.path, err)
+	}
+	return fail("purge", plan.path, c.awaitSweeps(ctx))
 }
 
 var (

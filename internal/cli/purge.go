@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ func newPurge(a *app) *cobra.Command {
 		})
 	cmd.Long = `List every version of the files that have been at PATH, under their other names and in snapshots too.
 With --yes, an administrator has the servers erase those versions. That cannot be undone.
+Only garbage collection erases versions that have expired, so this exits with 1 until every node has done that.
 It does not reach old backups, or devices that have read the file: replace any secret that has leaked.`
 	cmd.ValidArgsFunction = a.complete(remoteArg)
 	cmd.Flags().BoolVar(&flags.isConfirmed, "yes", false, "carry the plan out")
@@ -57,15 +59,16 @@ func (a *app) purge(ctx context.Context, c *client.Client, path string, flags pu
 			"give --keep-shared or --erase-shared", printable(firstHolders(plan.Shared)))
 	case len(plan.Versions) == 0:
 		a.say("There is nothing left to purge.")
-		return checkWhole(plan)
+		return cmp.Or(checkWhole(plan), c.AwaitSweeps(ctx))
 	case !flags.isConfirmed:
 		return errors.New("nothing is purged yet: give --yes to erase these versions for good")
 	}
-	if err := c.Purge(ctx, plan); err != nil {
+	err = c.Purge(ctx, plan)
+	if err != nil && !errors.Is(err, client.ErrUnswept) {
 		return err
 	}
 	a.say("Purged. Each node erases these versions as it hears of this. Old backups and devices may still have them.")
-	return checkWhole(plan)
+	return cmp.Or(checkWhole(plan), err)
 }
 
 func checkWhole(plan *client.Purge) error {

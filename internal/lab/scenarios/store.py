@@ -1,12 +1,16 @@
-"""store.py PORT [ADDRESS]: a correct object store in memory, with versioning and as much of S3 as nodes use. It checks no keys."""
-import email.utils, http.server, sys, threading, time, urllib.parse, uuid
+"""store.py PORT [ADDRESS]: a correct object store in memory, with as much of S3 as nodes use. It checks no keys, and has versioning unless NO_VERSIONING is set."""
+import email.utils, http.server, os, sys, threading, time, urllib.parse, uuid
 
 # Each key's versions, newest first, as (id, data, entry, time). A delete marker's data is None.
 objects, lock = {}, threading.Lock()
+is_versioned = not os.environ.get("NO_VERSIONING")
 
 
 def add(key, data, entry):
-    objects.setdefault(key, []).insert(0, (uuid.uuid4().hex, data, entry, time.time()))
+    if is_versioned:
+        objects.setdefault(key, []).insert(0, (uuid.uuid4().hex, data, entry, time.time()))
+    else:
+        objects[key] = [] if data is None else [("null", data, entry, time.time())]
 
 
 def is_there(key):
@@ -41,7 +45,7 @@ class Store(http.server.BaseHTTPRequestHandler):
         key = url.path.removeprefix("/bucket").lstrip("/")
         source = urllib.parse.unquote(self.headers.get("X-Amz-Copy-Source", "")).partition("bucket/")[2]
         if "versioning" in query:
-            return 200, b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>", {}
+            return 200, b"<VersioningConfiguration>%s</VersioningConfiguration>" % (b"<Status>Enabled</Status>" if is_versioned else b""), {}
         if not key:
             after = query.get("start-after", query.get("key-marker", ""))
             keys = sorted(k for k in objects if k.startswith(query.get("prefix", "")) and k > after)

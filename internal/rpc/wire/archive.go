@@ -46,6 +46,8 @@ type NodeStatus struct {
 	MadeUpFor []format.NodeID
 	// Blocks is the last count of the live blocks, if this node leads and has made one.
 	Blocks *BlockCount
+	// Horizon is the size of the oldest history that it keeps. It has freed the contents of what was replaced before Swept.
+	Horizon, Swept uint64
 }
 
 func (s *NodeStatus) Code(c *codec.Coder) {
@@ -64,6 +66,8 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	c.Bool(&s.Refilled)
 	codec.Each(c, &s.MadeUpFor, format.MaxNodes, codec.Uint[format.NodeID])
 	codec.Option(c, &s.Blocks)
+	codec.Uint(c, &s.Horizon)
+	codec.Uint(c, &s.Swept)
 }
 
 // Who is what a new device needs before its first operation.

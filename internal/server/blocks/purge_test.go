@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/memorys3"
 )
 
 func TestErasingFromS3LeavesNoObjectAndNoCachedCopy(t *testing.T) {
@@ -35,5 +36,28 @@ func TestANodeThatHasNotHeardOfAPurgeCannotBringItsBlockBack(t *testing.T) {
 	c.must(c.nodes[2].Put(c.ctx, blocks))
 	if holders := c.holders(names[0]); len(holders) != 1 || !c.placed(names[1:]) {
 		t.Fatalf("the purged block is on %v, and its neighbour on %v", holders, c.holders(names[1]))
+	}
+}
+
+// A purge relies on sweeps for the versions that have expired.
+func TestSweepsLeaveNoGarbageInAnyCache(t *testing.T) {
+	t.Parallel()
+	inMemory := func(c *cluster) {
+		_, config := memorys3.Start(c)
+		c.s3 = &S3Config{Config: config}
+	}
+	for _, c := range []*cluster{newCluster(t, 4), newCluster(t, 4, inMemory)} {
+		blocks, names := someBlocks(1, 1000)
+		c.must(c.nodes[0].Put(c.ctx, blocks))
+		c.eventually("three copies", func() bool { return c.s3 != nil || c.placed(names) })
+		for _, n := range c.nodes {
+			c.wantBlocks(n, blocks)
+		}
+		c.sweep(nothingLives, age())
+		for _, n := range c.nodes {
+			if _, isThere := n.Peek(names[0]); isThere {
+				t.Errorf("node %d still has the block; with S3: %v", n.ID, c.s3 != nil)
+			}
+		}
 	}
 }

@@ -211,6 +211,11 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 		s.remote.cache.Drop(h, time.Now())
 		s.counts.swept.Add(1)
 	}
+	for cached := range s.remote.cache.All() { // of the parts that other nodes sweep, too
+		if cached.Used.Before(unusedSince) && !live(cached.Hash) {
+			s.remote.cache.Drop(cached.Hash, cached.Used)
+		}
+	}
 	group, parts := errgroup.WithContext(ctx)
 	group.SetLimit(4)
 	for part := range 256 {

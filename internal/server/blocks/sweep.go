@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
 // Sweep frees this node's share of the garbage: the blocks that are not live,
@@ -24,6 +25,7 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
+	defer s.cache.InvalidateAll() // which may hold the garbage of other nodes
 	if s.remote != nil {
 		return s.sweepRemote(ctx, live, unusedSince)
 	}
@@ -53,6 +55,14 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 		return diskError(s.disk.CompactTightly(ctx, s.pace))
 	}
 	return diskError(s.disk.Compact(ctx, s.pace))
+}
+
+// SweepMargin is how long before unusedSince a use may be, and yet make Sweep spare its block.
+func (s *Store) SweepMargin() time.Duration {
+	if s.remote != nil {
+		return s.timing.markError + pack.TickLength
+	}
+	return pack.TickLength
 }
 
 func (s *Store) eachUnused(ctx context.Context, since time.Time, visit func(format.Hash)) error {

@@ -98,6 +98,9 @@ func (f *Frontend) status() *wire.NodeStatus {
 		Drained: drained, CannotDrain: cannotDrain, Trouble: trouble, DiskTotal: total, DiskFree: free,
 		Refilled: f.Blocks.Refilled(), MadeUpFor: f.Blocks.MadeUpFor(),
 	}
+	if f.Swept != nil {
+		status.Horizon, status.Swept = f.Ledger.Horizon(), f.Swept()
+	}
 	if f.Census != nil {
 		status.Blocks = f.Census.Latest()
 	}

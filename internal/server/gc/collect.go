@@ -27,6 +27,8 @@ import (
 type Blocks interface {
 	Get(ctx context.Context, h format.Hash) ([]byte, error)
 	Sweep(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error
+	// SweepMargin is how long before unusedSince a use may be, and yet spare its block.
+	SweepMargin() time.Duration
 	// LacksVersioning reports whether Sweep would fail with bucket.ErrUnversioned.
 	LacksVersioning(ctx context.Context) bool
 }
@@ -50,7 +52,11 @@ type Collector struct {
 	Logger        *slog.Logger
 	// Failing is set from a round that fails until one succeeds.
 	Failing atomic.Bool
+	// Swept is a size of the history, up to the horizon. The node has freed the blocks of all versions that were replaced before it.
+	Swept atomic.Uint64
 
+	growth       growth
+	slowdown     slowdown
 	last         moment      // of the last round
 	lastChain    cold.Chain  // at the last round; a reader or a backup may still be using it
 	nextPrune    time.Time   // see pruneCooled
@@ -110,7 +116,7 @@ func (c *Collector) Run(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep(ctx, pollEvery) {
 		c.pruneCooled(ctx)
 		policy := c.Ledger.Tip().State.Policy
-		s := scheduleOf(policy)
+		s := c.pace(policy)
 		now := c.Clock().Round(0)
 		if done.After(now) { // the clock was set back
 			done = now
@@ -120,7 +126,8 @@ func (c *Collector) Run(ctx context.Context) {
 		if first || c.Failing.Load() {
 			wait = min(wait, retryAfter)
 		}
-		if !policy.Collects() || time.Since(ended) < wait || !first && !s.latest(now).After(done) {
+		hasRounds := policy.Collects() || s != scheduleOf(policy)
+		if !hasRounds || time.Since(ended) < wait || !first && !s.latest(now).After(done) {
 			continue
 		}
 		// That can last for months, so the round is not repeated until it can do more, or the next is due.
@@ -136,6 +143,17 @@ func (c *Collector) Run(ctx context.Context) {
 			done = c.noteDone(now)
 		}
 	}
+}
+
+// pace returns the schedule that rounds have for now.
+func (c *Collector) pace(policy *state.Policy) schedule {
+	size := c.Ledger.Tip().Size()
+	now := time.Now()
+	s := c.slowdown.pace(now, scheduleOf(policy), max(c.Swept.Load(), 1) >= c.Ledger.Horizon())
+	if len(c.growth) == 0 || c.slowdown.at.Equal(now) {
+		c.growth.add(now, size)
+	}
+	return s
 }
 
 // pruneCooled deletes the ledger's copy of history that has become cold. That cannot wait for a round, but takes at most a tenth of the time.
@@ -182,7 +200,9 @@ func sleep(ctx context.Context, d time.Duration) error {
 
 // round frees no block that was used within grace, or after the last round.
 func (c *Collector) round(ctx context.Context, retention, grace time.Duration) error {
+	size, horizon := c.Ledger.Tip().Size(), c.Ledger.Horizon()
 	began, last, pace := time.Now(), c.last, reach.NewPacer(ctx)
+	c.growth.add(began, size)
 	limits, err := c.nextHorizon(retention, pace)
 	if err != nil {
 		return err
@@ -203,7 +223,7 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 	freed := 0
 	if err == nil && last.size > 0 {
 		// Counted back from began, in time that a change of the calendar does not move.
-		freed, err = c.sweep(ctx, began.Add(-max(grace, began.Sub(last.time))))
+		freed, err = c.sweepExpired(ctx, began.Add(-max(grace, began.Sub(last.time))), horizon)
 	}
 	if err != nil && !errors.Is(err, bucket.ErrUnversioned) { // history expires all the same
 		return err

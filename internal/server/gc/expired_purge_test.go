@@ -1,21 +1,22 @@
 package gc_test
 
 import (
+	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // The index of another file is lost, so no sweep frees what has expired. See journal/bugs/a-purge-left-refused-saves.md.
 func TestAPurgeErasesAVersionThatHasExpired(t *testing.T) {
-	openbug.Expect(t)
 	t.Parallel()
 	c := inproc.Start(t, 1)
 	ctx := patient(t)
@@ -27,21 +28,66 @@ func TestAPurgeErasesAVersionThatHasExpired(t *testing.T) {
 	ok(t, os.RemoveAll(filepath.Join(c.NodeDir(0), "data", "blocks")))
 	c.Restart(0)
 
+	first, plan := leakAndExpire(ctx, t, c)
+	if err := alice.Purge(ctx, plan); !errors.Is(err, client.ErrUnswept) || !strings.Contains(err.Error(), "node 0 has not freed") {
+		t.Fatalf("a purge gives %v, and reading the version that had expired %v", err, first.Verify(ctx, io.Discard))
+	}
+	if again := fixture.Must(alice.PlanPurge(ctx, "/leak")); len(again.Versions)+len(again.Shared) > 0 {
+		t.Errorf("these are not purged: %+v", again)
+	}
+
+	ok(t, alice.RemoveSnapshot(ctx, "kept"))
+	ok(t, alice.SetRetention(ctx, time.Second))
+	for errors.Is(alice.AwaitSweeps(ctx), client.ErrUnswept) && ctx.Err() == nil {
+		keepBusy(ctx, c)
+	}
+	if first.Verify(ctx, io.Discard) == nil || ctx.Err() != nil {
+		t.Error("the node still gives the version that had expired", ctx.Err())
+	}
+}
+
+func keepBusy(ctx context.Context, c *inproc.Cluster) {
+	fixture.Must(c.Client("alice").WriteFile(ctx, "/busy", nil))
+	fixture.Must(c.Client("bob").WriteFile(ctx, "/busy", nil))
+	time.Sleep(50 * time.Millisecond)
+}
+
+// leakAndExpire returns a file's first version, which has expired, and a plan to purge the second. Retention is then long again.
+func leakAndExpire(ctx context.Context, t *testing.T, c *inproc.Cluster) (first *client.File, plan *client.Purge) {
+	alice := c.Client("alice")
 	fixture.Must(alice.WriteFile(ctx, "/leak", []byte("first secret")))
-	first := fixture.Must(alice.OpenFile(ctx, "/leak"))
+	first = fixture.Must(alice.OpenFile(ctx, "/leak"))
 	replaced := fixture.Must(alice.WriteFile(ctx, "/leak", []byte("second secret"))).Epoch
 	ok(t, alice.SetRetention(ctx, time.Second))
 	for c.Frontend(0).Ledger.Horizon() <= replaced {
-		fixture.Must(alice.WriteFile(ctx, "/busy", nil))
-		fixture.Must(c.Client("bob").WriteFile(ctx, "/busy", nil))
-		time.Sleep(50 * time.Millisecond)
+		keepBusy(ctx, c)
 	}
 	ok(t, alice.SetRetention(ctx, time.Hour))
 	fixture.Must(alice.Apply(ctx, client.Remove("/leak")))
-	plan := fixture.Must(alice.PlanPurge(ctx, "/leak"))
+	plan = fixture.Must(alice.PlanPurge(ctx, "/leak"))
 	plan.Versions = append(plan.Versions, plan.Shared...)
+	return first, plan
+}
+
+func TestAPurgeSucceedsOnlyWhileEveryNodeHasFreedWhatExpired(t *testing.T) {
+	t.Parallel()
+	c := inproc.Start(t, 3)
+	ctx := patient(t)
+	alice := c.Client("alice")
+	first, plan := leakAndExpire(ctx, t, c)
 	ok(t, alice.Purge(ctx, plan))
 	if first.Verify(ctx, io.Discard) == nil {
-		openbug.Shown(t, "the node still gives the version that had expired")
+		t.Error("a node still gives the version that had expired")
 	}
+
+	wantUnswept := func(why string) {
+		t.Helper()
+		if err := alice.AwaitSweeps(ctx); !errors.Is(err, client.ErrUnswept) || !strings.Contains(err.Error(), why) {
+			t.Errorf("want %q, got %v", why, err)
+		}
+	}
+	c.Stop(2)
+	wantUnswept("node 2 does not answer")
+	c.Restart(2) // which brings back the garbage that is still in a pack
+	wantUnswept("node 2 has not freed")
 }

@@ -26,6 +26,8 @@ func (s stopper) Sweep(ctx context.Context, _ func(format.Hash) bool, _ time.Tim
 	return ctx.Err()
 }
 
+func (stopper) SweepMargin() time.Duration { return 0 }
+
 func (stopper) LacksVersioning(context.Context) bool { return false }
 
 // briefServer returns a server whose rounds are due every second.

@@ -10,14 +10,51 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/reach"
 )
 
+// sweepExpired sweeps, and raises Swept. The horizon is that from before the round.
+func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, horizon uint64) (freed int, err error) {
+	margin := c.Blocks.SweepMargin()
+	idleSince, endsSlowdown := c.slowdown.limit(unusedSince.Add(-margin))
+	reached, kept := min(c.Ledger.PrunedTo(), c.Ledger.SavedHorizon()), c.keptContents
+	// While the horizon is warm, the ledger keeps the states that lead to it from a checkpoint. If it has come to rest, so would their files.
+	isAtRest := horizon == c.Ledger.Horizon()
+	isUnswept := max(reached, c.Swept.Load(), 1) < horizon
+	if isAtRest && isUnswept && !c.Ledger.Tip().State.Policy.HadScratch() {
+		reached, kept = horizon, c.servedContents
+	}
+	freed, err = c.sweep(ctx, idleSince.Add(margin), kept)
+	if err == nil {
+		c.Swept.Store(max(c.Swept.Load(), min(reached, c.growth.sizeBy(idleSince))))
+	}
+	if endsSlowdown && (err == nil || errors.Is(err, bucket.ErrUnversioned)) {
+		c.slowdown = slowdown{}
+	}
+	return freed, err
+}
+
+// contents visits the roots of the blocks that a sweep must spare.
+type contents func(pace func() error, visit ledger.ContentFunc) error
+
+func (c *Collector) keptContents(pace func() error, visit ledger.ContentFunc) error {
+	return c.Ledger.Contents(c.scratchFrom, pace, visit)
+}
+
+// servedContents has the present files twice, so that those do not rest on the records of epochs.
+func (c *Collector) servedContents(pace func() error, visit ledger.ContentFunc) error {
+	if err := c.Ledger.PresentContents(pace, visit); err != nil {
+		return err
+	}
+	return c.Ledger.ServedContents(pace, visit)
+}
+
 // sweep frees the blocks that the last checkpoint and its history do not refer
 // to, and that were last used before a time. That checkpoint's fence voids any
 // later update whose blocks were not checked, and so used, after that time.
-func (c *Collector) sweep(ctx context.Context, unusedSince time.Time) (freed int, err error) {
+func (c *Collector) sweep(ctx context.Context, unusedSince time.Time, kept contents) (freed int, err error) {
 	s := new(candidates)
 	var listing sync.Mutex
 	err = c.Blocks.Sweep(ctx, func(h format.Hash) bool {
@@ -29,7 +66,7 @@ func (c *Collector) sweep(ctx context.Context, unusedSince time.Time) (freed int
 	if s.close(); err != nil || s.count == 0 {
 		return 0, err
 	}
-	if err := c.markLive(ctx, s); err != nil {
+	if err := c.markLive(ctx, s, kept); err != nil {
 		return 0, err
 	}
 	return s.unmarked(), c.Blocks.Sweep(ctx, s.isLive, unusedSince)
@@ -37,7 +74,7 @@ func (c *Collector) sweep(ctx context.Context, unusedSince time.Time) (freed int
 
 const indexTimeout = 30 * time.Second
 
-func (c *Collector) markLive(ctx context.Context, s *candidates) error {
+func (c *Collector) markLive(ctx context.Context, s *candidates, kept contents) error {
 	// An old version's index is gone if another node has swept up to a later horizon.
 	var anyGone atomic.Bool
 	unlessGone := func(ctx context.Context, h format.Hash) ([]byte, error) {
@@ -50,13 +87,13 @@ func (c *Collector) markLive(ctx context.Context, s *candidates) error {
 	}
 	isPurged := c.Ledger.Tip().State.Policy.IsPurged
 	walker := &reach.Walker{Get: unlessGone, Visit: s.mark, IsPurged: isPurged}
-	kept := func(pace func() error, visit ledger.ContentFunc) error {
+	all := func(pace func() error, visit ledger.ContentFunc) error {
 		if err := c.Ledger.MergedBlocks(c.lastChain, visit); err != nil {
 			return err
 		}
-		return c.Ledger.Contents(c.scratchFrom, pace, visit)
+		return kept(pace, visit)
 	}
-	err := reach.Walk(ctx, kept, walker.ForAll)
+	err := reach.Walk(ctx, all, walker.ForAll)
 	if err != nil || !anyGone.Load() {
 		return err
 	}

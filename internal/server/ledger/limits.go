@@ -74,6 +74,9 @@ func (l *Ledger) Limits() Limits {
 // snapshots aside.
 func (l *Ledger) Horizon() uint64 { return max(l.Limits().Horizon, 1) }
 
+// SavedHorizon is the Horizon of the last checkpoint, which Prune and Contents go by.
+func (l *Ledger) SavedHorizon() uint64 { return max(l.savedBounds().Horizon, 1) }
+
 // ErrExpired means that a state is before the horizon, and no snapshot.
 var ErrExpired = errors.New("that state has expired")
 

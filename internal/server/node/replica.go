@@ -153,6 +153,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 		CatchUp:    r.markers.catchUp,
 		Broadcast:  func(news frontend.PeerMsg) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
 		Condition:  func() (bool, bool, string) { s := n.Stats(); return s.Drained(), s.cannotDrain(), s.Trouble() },
+		Swept:      func() uint64 { return r.current.Load().collector.Swept.Load() },
 		Disk:       n.disk,
 		WithBlocks: n.withBlocks,
 		Zones:      zones,
