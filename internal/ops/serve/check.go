@@ -131,7 +131,7 @@ func (c *Config) checkS3(n *node.Config) error {
 	}
 	b, err := bucket.New(n.S3.Config)
 	if err != nil {
-		return badField("s3", "%v", err, "set endpoint and bucket, or remove the section")
+		return badField("s3", "%v", err, "correct that, or remove the section")
 	}
 	// Small files would be saved all the same, and hide the mistake.
 	switch err := b.Check(context.Background()); {

@@ -141,12 +141,16 @@ func ParseNode(text string) (n client.NodeInfo, err error) {
 func Load(dir string) (*Config, error) {
 	c := &Config{Genesis: "genesis", Data: "data", LogFormat: "text", LogLevel: "info", dir: dir}
 	path := c.path(configName)
-	meta, err := toml.DecodeFile(path, c)
+	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w; write text in double quotes, and join as a list (docs/operating.md has the fields)", path, err)
+		return nil, err
+	}
+	meta, err := toml.Decode(string(text), c)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; %s", path, err, adviceOn(text, err))
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
 		return nil, fmt.Errorf("%s: %s: no such field; correct or remove it (docs/operating.md lists them)", path, unknown[0])
