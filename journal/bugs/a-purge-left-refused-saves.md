@@ -1,6 +1,6 @@
 # A purge left refused saves, and was undone by a restore
 
-Date: 2027-01-09. Status: fixed for refused saves, open for restores and expired versions.
+Date: 2027-01-09. Status: fixed for refused saves, open for restores. For expired versions, `purge` now [waits for sweeps](../sweeps-that-a-purge-waits-for.md).
 
 **Found by** a reading of the manual, which listed both as limits. The history shows a refused update whole, with the key of its contents, so every reader could decrypt those until a sweep, or with `retention forever` for good. And after a restore from an older backup, a purged version was readable again.
 
@@ -16,8 +16,8 @@ An independent test then restored a backup to undo a second administrator's mist
 
 `TestARestoreFromABackupUndoesNoPurge` and a restore that undoes a mistake take the same steps, and want opposite ends. So only a person can decide, and both commands warn, and print the command.
 
-**Open: expired versions** (`TestAPurgeErasesAVersionThatHasExpired`). The round that expires a version, or the next, frees its blocks. While sweeps fail, a device that had looked the version up can still read it after a purge.
-No fix was found. A purge signs roots, and the only records that tie those to a path are the entries that expiry deletes. Keeping them would undo expiry. Erasing whatever nothing names is a sweep,
+**Expired versions** (`TestAPurgeErasesAVersionThatHasExpired`). The round that expires a version, or the next, frees its blocks. While sweeps fail, a device that had looked the version up can still read it after a purge.
+No way to erase it sooner was found. A purge signs roots, and the only records that tie those to a path are the entries that expiry deletes. Keeping them would undo expiry. Erasing whatever nothing names is a sweep,
 and one that has failed cannot tell such blocks from those of [the file or history that it cannot read](lost-cold-history-spoils-earlier-states.md). No node shows such a version's key any more.
 
 **Test.** `TestAPurgeFindsRefusedSaves`, `TestAResumeSaysThatAPurgeMustBeRepeated`, `resume-repeats-a-purge-that-a-stolen-copy-made`. `recover-silently-erases-what-a-restore-brought-back` guards against the second attempt. `TestARestoreFromABackupUndoesNoPurge` is expected to fail. `TestThePastUnderRandomRules` now expects refused saves in a plan.

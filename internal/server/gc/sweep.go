@@ -19,16 +19,23 @@ import (
 func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, horizon uint64) (freed int, err error) {
 	margin := c.Blocks.SweepMargin()
 	idleSince, endsSlowdown := c.slowdown.limit(unusedSince.Add(-margin))
-	reached, kept := min(c.Ledger.PrunedTo(), c.Ledger.SavedHorizon()), c.keptContents
+	idle := c.growth.sizeBy(idleSince)
+	reached, kept := min(c.Ledger.PrunedTo(), c.Ledger.SavedHorizon()), contents(c.keptContents)
 	// While the horizon is warm, the ledger keeps the states that lead to it from a checkpoint. If it has come to rest, so would their files.
 	isAtRest := horizon == c.Ledger.Horizon()
 	isUnswept := max(reached, c.Swept.Load(), 1) < horizon
-	if isAtRest && isUnswept && !c.Ledger.Tip().State.Policy.HadScratch() {
-		reached, kept = horizon, c.servedContents
+	if isAtRest && isUnswept {
+		from := c.Ledger.Saved()
+		if c.Ledger.Tip().State.Policy.HadScratch() {
+			from = max(c.scratchFrom, idle)
+		}
+		if recent, ok := c.Ledger.WarmCheckpoint(from); ok {
+			reached, kept = horizon, c.servedContents(recent)
+		}
 	}
 	freed, err = c.sweep(ctx, idleSince.Add(margin), kept)
 	if err == nil {
-		c.Swept.Store(max(c.Swept.Load(), min(reached, c.growth.sizeBy(idleSince))))
+		c.Swept.Store(max(c.Swept.Load(), min(reached, idle)))
 	}
 	if endsSlowdown && (err == nil || errors.Is(err, bucket.ErrUnversioned)) {
 		c.slowdown = slowdown{}
@@ -43,12 +50,14 @@ func (c *Collector) keptContents(pace func() error, visit ledger.ContentFunc) er
 	return c.Ledger.Contents(c.scratchFrom, pace, visit)
 }
 
-// servedContents has the present files twice, so that those do not rest on the records of epochs.
-func (c *Collector) servedContents(pace func() error, visit ledger.ContentFunc) error {
-	if err := c.Ledger.PresentContents(pace, visit); err != nil {
-		return err
+// servedContents are those that clients may ask for, and the scratch files from a checkpoint on, which they may still be reading.
+func (c *Collector) servedContents(recent uint64) contents {
+	return func(pace func() error, visit ledger.ContentFunc) error {
+		if err := c.Ledger.ContentsSince(recent, pace, visit); err != nil {
+			return err
+		}
+		return c.Ledger.ServedContents(pace, visit)
 	}
-	return c.Ledger.ServedContents(pace, visit)
 }
 
 // sweep frees the blocks that the last checkpoint and its history do not refer
