@@ -6,6 +6,7 @@
 package faketime
 
 import (
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,4 +53,12 @@ func Parallel(t *testing.T) {
 	if !bubble.Inside() {
 		t.Parallel()
 	}
+}
+
+// Listen listens at a free port of 127.0.0.1, or in fake time at an address in memory. dial.TCP reaches either.
+func Listen() (net.Listener, error) {
+	if bubble.Inside() {
+		return memnet.Listen()
+	}
+	return net.Listen("tcp", "127.0.0.1:0")
 }
