@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -24,6 +25,10 @@ func (u user) loseAllBlocks(cluster *inproc.Cluster) {
 }
 
 func TestALostBlockIsExcusedOnlyIfNoKeptStateHasItsFile(t *testing.T) {
+	faketime.Test(t, testALostBlockIsExcusedOnlyIfNoKeptStateHasItsFile)
+}
+
+func testALostBlockIsExcusedOnlyIfNoKeptStateHasItsFile(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	wanted := map[string]error{"/moved": client.ErrTampering, "/in-a-snapshot": client.ErrTampering, "/removed": client.ErrExpired}
 	files := map[string]*client.File{}
@@ -44,6 +49,10 @@ func TestALostBlockIsExcusedOnlyIfNoKeptStateHasItsFile(t *testing.T) {
 }
 
 func TestARestoreGoesOnPastLostContentsAndRemovesNothing(t *testing.T) {
+	faketime.Test(t, testARestoreGoesOnPastLostContentsAndRemovesNothing)
+}
+
+func testARestoreGoesOnPastLostContentsAndRemovesNothing(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(alice.file("/lost", noiseText(1, 100<<10)))
 	alice.loseAllBlocks(cluster)

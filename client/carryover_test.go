@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -18,7 +19,7 @@ func TestResumeRefusesABranchOnWhichARuleCannotBeSetAgain(t *testing.T) {
 		"readers":    {Path: "/vault", Writers: who("alice"), Readers: who("alice")},
 		"protection": {Path: "/vault", Writers: who("alice"), Protected: true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			th := newTheft(t)
 			th.rollBack(func() { th.alice.ok(th.alice.SetRule(th.alice.ctx, rule)) })
 			th.thief.ok(th.thief.SetVouchers(th.thief.ctx, 1))
@@ -31,7 +32,7 @@ func TestResumeRefusesABranchOnWhichARuleCannotBeSetAgain(t *testing.T) {
 func TestResumeKeepsProtectionRetentionAndWhoMayVouch(t *testing.T) {
 	t.Parallel()
 	for name, retention := range map[string]time.Duration{"a year": 365 * 24 * time.Hour, "for ever": 0} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			th := newTheft(t)
 			alice, ctx := th.alice, th.alice.ctx
 			var want []client.Rule
@@ -64,7 +65,7 @@ func TestResumeLeavesNoPrivateOrProtectedDirectoryOpen(t *testing.T) {
 		"readers":    {Path: "/vault", Writers: who("alice"), Readers: who("alice")},
 		"protection": {Path: "/vault", Writers: who("alice"), Protected: true},
 	} {
-		t.Run(name+"/filled", func(t *testing.T) {
+		faketime.Run(t, name+"/filled", func(t *testing.T) {
 			th := newTheft(t)
 			alice := th.alice
 			th.rollBack(func() { alice.ok(alice.SetRule(alice.ctx, rule)) })
@@ -79,7 +80,7 @@ func TestResumeLeavesNoPrivateOrProtectedDirectoryOpen(t *testing.T) {
 			alice.is(alice.try(alice.file("/vault/key", "secret")), client.ErrPermission)
 			carol.is(carol.try(carol.file("/vault/key", "forged")), client.ErrPermission)
 		})
-		t.Run(name+"/removed", func(t *testing.T) {
+		faketime.Run(t, name+"/removed", func(t *testing.T) {
 			th := newTheft(t)
 			th.rollBack(func() { th.alice.ok(th.alice.SetRule(th.alice.ctx, rule)) })
 			as(t, th.Cluster, "carol").apply(client.Remove("/vault"))

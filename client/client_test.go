@@ -19,7 +19,9 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var none client.Attr
@@ -32,7 +34,7 @@ type user struct {
 }
 
 func start(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob user) {
-	t.Parallel()
+	faketime.Parallel(t)
 	return startAlone(t, nodes)
 }
 
@@ -125,7 +127,9 @@ func noiseText(seed byte, size int64) string {
 	return string(data)
 }
 
-func TestFilesOfEverySize(t *testing.T) {
+func TestFilesOfEverySize(t *testing.T) { faketime.Test(t, testFilesOfEverySize) }
+
+func testFilesOfEverySize(t *testing.T) {
 	_, alice, bob := start(t, 3)
 	for i, size := range []int64{0, 1, 64<<10 - 1, 64 << 10, 64<<10 + 1, 700 << 10, 5 << 20} {
 		text := noiseText(byte(i), size)
@@ -142,6 +146,7 @@ func TestFilesOfEverySize(t *testing.T) {
 }
 
 func TestALargeFileMovesOnlyWhatIsNeeded(t *testing.T) {
+	skip.Slow(t)
 	_, alice, bob := start(t, 3)
 	const size = 48 << 20
 	text := noiseText(1, size)
@@ -164,7 +169,9 @@ func TestALargeFileMovesOnlyWhatIsNeeded(t *testing.T) {
 	alice.reads("/copy", text)
 }
 
-func TestASmallFileIsNotSentTwice(t *testing.T) {
+func TestASmallFileIsNotSentTwice(t *testing.T) { faketime.Test(t, testASmallFileIsNotSentTwice) }
+
+func testASmallFileIsNotSentTwice(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	for seed := range byte(2) {
 		text, before := noiseText(seed, 60<<10), bob.Status().ContentBytes
@@ -177,7 +184,9 @@ func TestASmallFileIsNotSentTwice(t *testing.T) {
 	}
 }
 
-func TestManySmallFilesInOneUpdate(t *testing.T) {
+func TestManySmallFilesInOneUpdate(t *testing.T) { faketime.Test(t, testManySmallFilesInOneUpdate) }
+
+func testManySmallFilesInOneUpdate(t *testing.T) {
 	_, alice, bob := start(t, 3)
 	var changes []client.Change
 	for i := range byte(60) {
@@ -192,7 +201,9 @@ func TestManySmallFilesInOneUpdate(t *testing.T) {
 	}
 }
 
-func TestAttributes(t *testing.T) {
+func TestAttributes(t *testing.T) { faketime.Test(t, testAttributes) }
+
+func testAttributes(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	then, xattrs := time.Unix(1e9, 7), map[string][]byte{"user.a": {1, 2}, "user.empty": {}}
 	attr := client.Attr{Mode: new(0o750 | fs.ModeSetgid), UID: new(uint32(5)), GID: new(uint32(6)), ModTime: &then, Xattrs: xattrs}
@@ -217,7 +228,9 @@ func TestAttributes(t *testing.T) {
 	bob.lists("/", "d", "f", "l", name[1:])
 }
 
-func TestRefusals(t *testing.T) {
+func TestRefusals(t *testing.T) { faketime.Test(t, testRefusals) }
+
+func testRefusals(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/f", "x"))
 	f := alice.stat("/d/f")
@@ -251,6 +264,10 @@ func TestRefusals(t *testing.T) {
 }
 
 func TestListingInPagesShowsOneMoment(t *testing.T) {
+	faketime.Test(t, testListingInPagesShowsOneMoment)
+}
+
+func testListingInPagesShowsOneMoment(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	const count = 10000
 	changes := []client.Change{client.Mkdir("/d", none)}
@@ -275,7 +292,9 @@ func TestListingInPagesShowsOneMoment(t *testing.T) {
 	}
 }
 
-func TestViewAndTrees(t *testing.T) {
+func TestViewAndTrees(t *testing.T) { faketime.Test(t, testViewAndTrees) }
+
+func testViewAndTrees(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/a", none), client.Mkdir("/b", none), alice.file("/a/f", "old"), alice.file("/b/f", "b"))
 	view, err := bob.View(bob.ctx)
@@ -294,7 +313,9 @@ func TestViewAndTrees(t *testing.T) {
 	}
 }
 
-func TestFS(t *testing.T) {
+func TestFS(t *testing.T) { faketime.Test(t, testFS) }
+
+func testFS(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), client.Mkdir("/d/empty", none), alice.file("/d/f", "hello"), alice.file("/zero", ""),
 		client.Symlink("/link", "d/f", none), alice.file("/d/medium", noiseText(1, 70<<10)))
@@ -309,6 +330,10 @@ func TestFS(t *testing.T) {
 }
 
 func TestSubmittedUpdatesKeepTheirOrder(t *testing.T) {
+	faketime.Test(t, testSubmittedUpdatesKeepTheirOrder)
+}
+
+func testSubmittedUpdatesKeepTheirOrder(t *testing.T) {
 	_, alice, bob := start(t, 3)
 	alice.apply(alice.file("/0", "x"))
 	var pending []*client.Pending
@@ -325,6 +350,10 @@ func TestSubmittedUpdatesKeepTheirOrder(t *testing.T) {
 }
 
 func TestCompareAndSwapLosesNoIncrement(t *testing.T) {
+	faketime.Test(t, testCompareAndSwapLosesNoIncrement)
+}
+
+func testCompareAndSwapLosesNoIncrement(t *testing.T) {
 	_, alice, bob := start(t, 3)
 	alice.apply(alice.file("/n", ""))
 	var all sync.WaitGroup
@@ -349,7 +378,9 @@ func TestCompareAndSwapLosesNoIncrement(t *testing.T) {
 	bob.reads("/n", strings.Repeat("x", 40))
 }
 
-func TestSilenceIsNotTampering(t *testing.T) {
+func TestSilenceIsNotTampering(t *testing.T) { faketime.Test(t, testSilenceIsNotTampering) }
+
+func testSilenceIsNotTampering(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(alice.file("/big", noiseText(1, 1<<20)))
 	big, change := bob.OpenInfo(bob.stat("/big")), alice.file("/late", "x")
@@ -378,7 +409,9 @@ func TestSilenceIsNotTampering(t *testing.T) {
 	bob.reads("/late", "x")
 }
 
-func TestOneClientAtATimeAndNotes(t *testing.T) {
+func TestOneClientAtATimeAndNotes(t *testing.T) { faketime.Test(t, testOneClientAtATimeAndNotes) }
+
+func testOneClientAtATimeAndNotes(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
@@ -402,6 +435,10 @@ type fullDisk struct{}
 func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 
 func TestAFullDiskHereIsNotBlamedOnTheServers(t *testing.T) {
+	faketime.Test(t, testAFullDiskHereIsNotBlamedOnTheServers)
+}
+
+func testAFullDiskHereIsNotBlamedOnTheServers(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(alice.file("/f", "x"))
 	_, err := alice.OpenInfo(alice.stat("/f")).WriteTo(alice.ctx, fullDisk{})
@@ -411,6 +448,10 @@ func TestAFullDiskHereIsNotBlamedOnTheServers(t *testing.T) {
 }
 
 func TestFSResolvesASymlinkBeforeTheDotsAfterIt(t *testing.T) {
+	faketime.Test(t, testFSResolvesASymlinkBeforeTheDotsAfterIt)
+}
+
+func testFSResolvesASymlinkBeforeTheDotsAfterIt(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/releases", none), client.Mkdir("/releases/v2", none), alice.file("/releases/conf", "right"), alice.file("/conf", "wrong"),
 		client.Symlink("/current", "releases/v2", none), client.Symlink("/via", "current/../conf", none), client.Symlink("/up", "/../current/..", none),
@@ -423,6 +464,10 @@ func TestFSResolvesASymlinkBeforeTheDotsAfterIt(t *testing.T) {
 }
 
 func TestASecondConditionDoesNotReplaceTheFirst(t *testing.T) {
+	faketime.Test(t, testASecondConditionDoesNotReplaceTheFirst)
+}
+
+func testASecondConditionDoesNotReplaceTheFirst(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(alice.file("/f", "old"))
 	old := alice.stat("/f")

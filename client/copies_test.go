@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // copyHome copies a user's home, whose client it closes, to another name.
@@ -34,6 +35,7 @@ func TestEachJobFromOneImageSavesItsWork(t *testing.T) {
 }
 
 func TestACopyOfAnAdministratorsHomeAmendsThePolicy(t *testing.T) {
+	skip.Slow(t)
 	cluster, alice, bob := start(t, 1)
 	alice.lists("/")
 	copyHome(t, cluster, "alice", "twin")
@@ -77,6 +79,7 @@ func (u user) relay(prefix string, goal int, behind *atomic.Int32) error {
 
 // No copy rests until all have reached the goal, so each must be given its turn.
 func TestBusyCopiesOfAHomeTakeTurns(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for name, dirs := range map[string][]string{
 		"plain":             {"/", "/"},

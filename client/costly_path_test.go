@@ -11,12 +11,14 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // One user builds a deep path whose tags make it costly, with large directories beside its
 // end. A colleague who has a lease above it walks down name by name, as the kernel does for
 // a symlink. His client lists ahead, which makes that read too large.
 func TestListingAheadFailsNoReadOfACostlyPath(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("is about sizes, and takes a minute of CPU under the race detector")
 	}

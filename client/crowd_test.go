@@ -6,12 +6,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 // More listings than one reply takes are answered over several, so later ones
 // refer to tickets that an earlier reply has already led past.
-func TestManyListingsAtOnce(t *testing.T) {
+func TestManyListingsAtOnce(t *testing.T) { faketime.Test(t, testManyListingsAtOnce) }
+
+func testManyListingsAtOnce(t *testing.T) {
 	cluster := inproc.Start(t, 1, "alice", "bob", "carol", "dave", "erin")
 	if _, err := cluster.Client("alice").WriteFile(t.Context(), "/file", nil); err != nil {
 		t.Fatal(err)

@@ -7,9 +7,14 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func TestADamagedJournalIsABrokenHome(t *testing.T) {
+	faketime.Test(t, testADamagedJournalIsABrokenHome)
+}
+
+func testADamagedJournalIsABrokenHome(t *testing.T) {
 	cluster, _, bob := start(t, 1)
 	bob.lists("/")
 	cluster.CloseClient("bob")

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -31,7 +32,7 @@ func TestAnAdministratorReadsWhatWasSavedUnderAKeyThatAThiefKeptFromHer(t *testi
 			return &format.Delivery{Escrow: append(s.escrow(secret.New(), id, 0).Escrow, s.escrow(planted, id, 0, 1).Escrow...)}
 		}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			s := stealKey(t)
 			planted := secret.New()
 			id := format.KeyID(len(s.policy.Keys))
@@ -59,6 +60,10 @@ func TestAnAdministratorReadsWhatWasSavedUnderAKeyThatAThiefKeptFromHer(t *testi
 
 // Alice's own next key does not help, as she cannot compute the zone's tags.
 func TestNothingIsSavedInAZoneWhoseFirstKeyWasKeptFromAnAdministrator(t *testing.T) {
+	faketime.Test(t, testNothingIsSavedInAZoneWhoseFirstKeyWasKeptFromAnAdministrator)
+}
+
+func testNothingIsSavedInAZoneWhoseFirstKeyWasKeptFromAnAdministrator(t *testing.T) {
 	s := stealKey(t)
 	s.thief.apply(client.Mkdir("/trap", none))
 	everyone := format.UserSet{Everyone: true}
@@ -79,6 +84,10 @@ func TestNothingIsSavedInAZoneWhoseFirstKeyWasKeptFromAnAdministrator(t *testing
 
 // Writers trust the keys of earlier versions, which made no escrow.
 func TestANodeTakesNoNewKeyInTheFormOfAnEarlierVersion(t *testing.T) {
+	faketime.Test(t, testANodeTakesNoNewKeyInTheFormOfAnEarlierVersion)
+}
+
+func testANodeTakesNoNewKeyInTheFormOfAnEarlierVersion(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.ok(alice.SetAdmin(alice.ctx, "carol", true))
 	p := must(alice.FreshPolicy(alice.ctx))
@@ -116,7 +125,7 @@ func TestNothingIsSavedUnderAKeyThatWasKeptFromARootKey(t *testing.T) {
 		"one is left out":          func(escrow, _ []format.Grant) []format.Grant { return escrow[1:] },
 		"they hold another secret": func(escrow, ofAnother []format.Grant) []format.Grant { return append(ofAnother, escrow[2:]...) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			s := stealKey(t)
 			s.demoteAlice()
 			planted := secret.New()
@@ -160,7 +169,7 @@ func TestWhatIsSavedWhileAThiefIsTheOnlyAdministratorCanBeReadByTheNext(t *testi
 			return s.alice.byMail(func(root *client.Root) error { return root.Claim(s.alice.ctx, client.Alone) }, s.RecoveryKey())
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			s := stealKey(t)
 			s.saveWhileAliceIsDemoted()
 			s.alice.ok(claim(s))
@@ -174,6 +183,10 @@ func TestWhatIsSavedWhileAThiefIsTheOnlyAdministratorCanBeReadByTheNext(t *testi
 
 // The directory's first key was made while Bob was demoted.
 func TestAnAdministratorWhoIsAppointedAgainGetsTheKeysThatWereMadeMeanwhile(t *testing.T) {
+	faketime.Test(t, testAnAdministratorWhoIsAppointedAgainGetsTheKeysThatWereMadeMeanwhile)
+}
+
+func testAnAdministratorWhoIsAppointedAgainGetsTheKeysThatWereMadeMeanwhile(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	carol := as(t, cluster, "carol")
 	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
@@ -191,6 +204,10 @@ func TestAnAdministratorWhoIsAppointedAgainGetsTheKeysThatWereMadeMeanwhile(t *t
 
 // Alice has the inner directory's key, but she can reach it only by a tag of the outer one.
 func TestNothingIsSavedBelowAZoneWhoseKeyWasKeptFromAnAdministrator(t *testing.T) {
+	faketime.Test(t, testNothingIsSavedBelowAZoneWhoseKeyWasKeptFromAnAdministrator)
+}
+
+func testNothingIsSavedBelowAZoneWhoseKeyWasKeptFromAnAdministrator(t *testing.T) {
 	s := stealKey(t)
 	s.thief.apply(client.Mkdir("/trap", none))
 	everyone := format.UserSet{Everyone: true}

@@ -5,12 +5,17 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 func TestRestoreGivesNothingNewReaders(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testRestoreGivesNothingNewReaders)
+}
+
+func testRestoreGivesNothingNewReaders(t *testing.T) {
+	faketime.Parallel(t)
 	lab := inproc.Start(t, 1, "alice", "bob", "carol")
 	alice := as(t, lab, "alice")
 	ctx := alice.ctx

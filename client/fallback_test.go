@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // newcomerAfterRestore has a device join with Dave's invitation, whose last changes of the policy a restore has cut off.
@@ -19,6 +20,10 @@ func (th *theft) newcomerAfterRestore(change func(alice user)) {
 }
 
 func TestANewDeviceClaimsOfficeAfterARestoreAndRevokesAgain(t *testing.T) {
+	faketime.Test(t, testANewDeviceClaimsOfficeAfterARestoreAndRevokesAgain)
+}
+
+func testANewDeviceClaimsOfficeAfterARestoreAndRevokesAgain(t *testing.T) {
 	th := newTheft(t)
 	th.alice.apply(th.alice.file("/keys/release", "the release key"))
 	stolen := th.enrol(th.alice, "stolen", "carol")
@@ -46,7 +51,7 @@ func TestANewDeviceClaimsNoOfficeWhereWithdrawnRightsAreBack(t *testing.T) {
 		"writing":                   func(a user) error { return a.SetRule(a.ctx, client.Rule{Path: "/site", Writers: who("alice")}) },
 		"reading":                   func(a user) error { return a.rule("/vault", who("alice"), who("alice"), false) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			th := newTheft(t)
 			th.newcomerAfterRestore(func(alice user) {
 				alice.ok(withdraw(alice))
@@ -60,6 +65,10 @@ func TestANewDeviceClaimsNoOfficeWhereWithdrawnRightsAreBack(t *testing.T) {
 
 // The device is killed once its claim has applied, and before it has noted that in its settings.
 func TestANewDevicesInterruptedClaimAfterARestoreCanBeRepeated(t *testing.T) {
+	faketime.Test(t, testANewDevicesInterruptedClaimAfterARestoreCanBeRepeated)
+}
+
+func testANewDevicesInterruptedClaimAfterARestoreCanBeRepeated(t *testing.T) {
 	th := newTheft(t)
 	th.newcomerAfterRestore(func(alice user) { th.enrol(alice, "erin", "erin") })
 	th.alice.ok(os.CopyFS(th.Home("killed"), os.DirFS(th.Home("new"))))

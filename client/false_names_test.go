@@ -10,7 +10,9 @@ import (
 	"forkguard.dev/forkguard/internal/access/transfer"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func falseName(_ *secret.Zone, c *format.Change) { c.Name = []byte("nonsense") }
@@ -25,6 +27,10 @@ func (u user) differencesSince(then *client.View) (paths []string) {
 }
 
 func TestDiffShowsAndRestoreRemovesEntriesWithFalseNames(t *testing.T) {
+	faketime.Test(t, testDiffShowsAndRestoreRemovesEntriesWithFalseNames)
+}
+
+func testDiffShowsAndRestoreRemovesEntriesWithFalseNames(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(alice.file("/Makefile", "build"), alice.file("/README", "read me"))
 	clean := alice.view()
@@ -47,6 +53,10 @@ func TestDiffShowsAndRestoreRemovesEntriesWithFalseNames(t *testing.T) {
 }
 
 func TestAnEntryWithAFalseNameIsRemovedByItsStandIn(t *testing.T) {
+	faketime.Test(t, testAnEntryWithAFalseNameIsRemovedByItsStandIn)
+}
+
+func testAnEntryWithAFalseNameIsRemovedByItsStandIn(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	empty := alice.view()
 	bob.ok(bob.Forge(bob.ctx, bob.file("/f", "ballast"), func(z *secret.Zone, c *format.Change) {
@@ -63,7 +73,9 @@ func TestAnEntryWithAFalseNameIsRemovedByItsStandIn(t *testing.T) {
 }
 
 // Such an entry would be listed under a harmless name with no warning, and still open by its true one.
-func TestAStandInIsNobodysTrueName(t *testing.T) {
+func TestAStandInIsNobodysTrueName(t *testing.T) { faketime.Test(t, testAStandInIsNobodysTrueName) }
+
+func testAStandInIsNobodysTrueName(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	tags := fixture.Must(bob.TagsOf(bob.ctx, "/GNUmakefile"))
 	bob.apply(bob.file("/"+secret.StandIn(tags[0]), "backdoor"))
@@ -72,6 +84,10 @@ func TestAStandInIsNobodysTrueName(t *testing.T) {
 }
 
 func TestSymlinksThatNoDiskCanHoldDoNotEndAFetch(t *testing.T) {
+	faketime.Test(t, testSymlinksThatNoDiskCanHoldDoNotEndAFetch)
+}
+
+func testSymlinksThatNoDiskCanHoldDoNotEndAFetch(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	const files = 200
 	var changes []client.Change
@@ -92,6 +108,7 @@ func TestSymlinksThatNoDiskCanHoldDoNotEndAFetch(t *testing.T) {
 }
 
 func TestThousandsOfLinksWithFalseNamesGoWithTheirDirectory(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("is about sizes, and takes most of a minute of CPU under the race detector")
 	}

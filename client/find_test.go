@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // finds checks where an entry is found. An empty path stands for a proved removal.
@@ -87,6 +88,10 @@ func TestFindFollowsAnEntryOrProvesItsRemoval(t *testing.T) {
 }
 
 func TestFindFollowsAnEntryThatItsOwnUpdateHasMoved(t *testing.T) {
+	faketime.Test(t, testFindFollowsAnEntryThatItsOwnUpdateHasMoved)
+}
+
+func testFindFollowsAnEntryThatItsOwnUpdateHasMoved(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(alice.file("/f", "older"))
 	saved := alice.apply(client.Rename("/f", "/old"), alice.file("/f", "text"), client.Rename("/f", "/new"))
@@ -94,6 +99,10 @@ func TestFindFollowsAnEntryThatItsOwnUpdateHasMoved(t *testing.T) {
 }
 
 func TestFindFollowsAnEntryWithinItsRule(t *testing.T) {
+	faketime.Test(t, testFindFollowsAnEntryWithinItsRule)
+}
+
+func testFindFollowsAnEntryWithinItsRule(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/private", none), client.Mkdir("/protected", none))
 	alice.ok(alice.rule("/private", who("alice", "bob"), who("alice"), false))
@@ -110,6 +119,10 @@ func TestFindFollowsAnEntryWithinItsRule(t *testing.T) {
 }
 
 func TestProbeInDescribesTheDirectoryToo(t *testing.T) {
+	faketime.Test(t, testProbeInDescribesTheDirectoryToo)
+}
+
+func testProbeInDescribesTheDirectoryToo(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), client.Mkdir("/d/private", client.Attr{Xattrs: map[string][]byte{"user.a": {1}}}))
 	alice.ok(alice.rule("/d/private", who("alice", "bob"), who("alice"), false))

@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/keyfile"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
@@ -28,6 +29,10 @@ func madeUpHead(fs format.Hash, id format.NodeID, key format.PrivateKey, like fo
 // Mallory invites Bob with the true id, policy and nodes, and adds one node of her own.
 // Her note, which that one signed, must stop him neither before his first work nor after it.
 func TestAnInvitationsExtraNodeLetsNoColleagueStopADevice(t *testing.T) {
+	faketime.Test(t, testAnInvitationsExtraNodeLetsNoColleagueStopADevice)
+}
+
+func testAnInvitationsExtraNodeLetsNoColleagueStopADevice(t *testing.T) {
 	ctx := t.Context()
 	cluster := inproc.Start(t, 1, "alice", "mallory")
 	mallory, fake := cluster.Client("mallory"), fx.Key("no node at all")
@@ -49,6 +54,10 @@ func TestAnInvitationsExtraNodeLetsNoColleagueStopADevice(t *testing.T) {
 
 // A listing fails if it would hide a protected directory, so no user may bring that about.
 func TestADirectoryWithAFalseNameCannotBeProtected(t *testing.T) {
+	faketime.Test(t, testADirectoryWithAFalseNameCannotBeProtected)
+}
+
+func testADirectoryWithAFalseNameCannotBeProtected(t *testing.T) {
 	ctx := t.Context()
 	cluster := inproc.Start(t, 1, "alice", "mallory")
 	alice, mallory := cluster.Client("alice"), cluster.Client("mallory")
@@ -65,6 +74,10 @@ func TestADirectoryWithAFalseNameCannotBeProtected(t *testing.T) {
 // The servers are honest, and take no part. Alice's key was revoked, and her root key replaced. With those two she amends the policy
 // as it was before that, adds a node with a true node's address, and has it sign two histories.
 func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
+	faketime.Test(t, testARevokedAdministratorCannotFrameTheServersWithEvidence)
+}
+
+func testARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	ctx := t.Context()
 	cluster := inproc.Start(t, 1, "alice", "bob")
 	alice, bob := cluster.Client("alice"), cluster.Client("bob")

@@ -13,7 +13,9 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // enrolMany has the thief enrol devices with long names for a user.
@@ -38,6 +40,7 @@ func (s *stolenKey) checkNoAppointees() {
 
 // The thief enrols more devices for an administrator than one amendment can revoke.
 func TestAThiefCannotBlockHisRevocationByFillingThePolicy(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("the policy takes 20 MB")
 	}
@@ -51,6 +54,7 @@ func TestAThiefCannotBlockHisRevocationByFillingThePolicy(t *testing.T) {
 
 // The thief appoints more administrators, each in many groups, than one amendment can demote.
 func TestAThiefCannotBlockHisDemotionByAppointingMany(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
@@ -69,6 +73,10 @@ func TestAThiefCannotBlockHisDemotionByAppointingMany(t *testing.T) {
 
 // The thief keeps the keys of all his zones back, so each takes a while.
 func TestAThiefWithManyZonesLosesHisRightsBeforeTheirKeysAreReplaced(t *testing.T) {
+	faketime.Test(t, testAThiefWithManyZonesLosesHisRightsBeforeTheirKeysAreReplaced)
+}
+
+func testAThiefWithManyZonesLosesHisRightsBeforeTheirKeysAreReplaced(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
@@ -107,6 +115,7 @@ func (s *stolenKey) protectWithLargeRules(count int) (dirs []string) {
 
 // The thief is the last writer of protected directories whose rules do not fit in one amendment.
 func TestAThiefCannotBlockHisRevocationWithLargeRulesToAnchor(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
@@ -119,6 +128,7 @@ func TestAThiefCannotBlockHisRevocationWithLargeRulesToAnchor(t *testing.T) {
 
 // The same, and he goes on saving, so that no anchor that is made beforehand stays true.
 func TestAThiefCannotBlockHisRevocationBySavingUnderLargeRules(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
@@ -140,7 +150,7 @@ func TestAThiefCannotBlockHisRevocationBySavingUnderLargeRules(t *testing.T) {
 
 // stealKeyWithoutCharter is stealKey under version 3 of apply, which has no limit on a protected directory's rule.
 func stealKeyWithoutCharter(t *testing.T) *stolenKey {
-	t.Parallel()
+	faketime.Parallel(t)
 	cluster := inproc.StartWithoutCharter(t, 1)
 	alice, thief := as(t, cluster, "alice"), as(t, cluster, "bob")
 	bob := must(alice.FreshPolicy(alice.ctx)).Users[1]
@@ -151,6 +161,7 @@ func stealKeyWithoutCharter(t *testing.T) *stolenKey {
 
 // The thief makes the rules of two directories that he wrote in last too large for any amendment that is not padded.
 func TestAThiefCannotBlockHisRevocationWithRulesThatOnlyPaddingMadeFit(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
@@ -185,6 +196,7 @@ func (s *stolenKey) addManyGroups() (ids []format.GroupID) {
 
 // The rules list real groups, each once, so that only cutting them short makes room.
 func TestAThiefCannotBlockHisRevocationWithRulesThatListManyGroups(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
@@ -215,6 +227,7 @@ func TestAThiefCannotBlockHisRevocationWithRulesThatListManyGroups(t *testing.T)
 
 // The thief anchors such rules and gives up his own rights. Alice's saves make the anchors stale, so every amendment must clear them.
 func TestAThiefWhoHasNoRightsLeftCannotBlockNewKeysWithLargeRules(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
@@ -249,6 +262,7 @@ func TestAThiefWhoHasNoRightsLeftCannotBlockNewKeysWithLargeRules(t *testing.T) 
 
 // The thief's rules are as large as can be. Their anchors are true when he is revoked, and Alice's saves make them stale afterwards.
 func TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment(t *testing.T) {
+	skip.Slow(t)
 	count := format.MaxProtected
 	if testing.Short() {
 		count = 16 // All of them take a minute of CPU under the race detector.
@@ -285,6 +299,10 @@ func TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment(t *testing.T) {
 }
 
 func TestARevocationInPartsReplacesEveryKeyAfterTheLastDeviceIsOut(t *testing.T) {
+	faketime.Test(t, testARevocationInPartsReplacesEveryKeyAfterTheLastDeviceIsOut)
+}
+
+func testARevocationInPartsReplacesEveryKeyAfterTheLastDeviceIsOut(t *testing.T) {
 	s := stealKey(t)
 	s.enrolMany(1, 3)
 	before := must(s.alice.FreshPolicy(s.alice.ctx))
@@ -306,6 +324,10 @@ func TestARevocationInPartsReplacesEveryKeyAfterTheLastDeviceIsOut(t *testing.T)
 }
 
 func TestAnInterruptedRevocationInPartsIsFinishedByRepeatingIt(t *testing.T) {
+	faketime.Test(t, testAnInterruptedRevocationInPartsIsFinishedByRepeatingIt)
+}
+
+func testAnInterruptedRevocationInPartsIsFinishedByRepeatingIt(t *testing.T) {
 	s := stealKey(t)
 	s.enrolMany(1, 1)
 	interruption := errors.New("interrupted")
@@ -323,6 +345,10 @@ func TestAnInterruptedRevocationInPartsIsFinishedByRepeatingIt(t *testing.T) {
 }
 
 func TestADeviceDoesNotRevokeItselfInParts(t *testing.T) {
+	faketime.Test(t, testADeviceDoesNotRevokeItselfInParts)
+}
+
+func testADeviceDoesNotRevokeItselfInParts(t *testing.T) {
 	s := stealKey(t)
 	err := s.alice.RevokeInParts(s.alice.ctx, "alice", 1, func() error { return nil })
 	if !errors.Is(err, client.ErrTooLarge) || must(s.alice.FreshPolicy(s.alice.ctx)).Number != s.policy.Number {
@@ -332,6 +358,7 @@ func TestADeviceDoesNotRevokeItselfInParts(t *testing.T) {
 
 // Carol has never worked, so she lacks them all. She gets them from the call that resume and recover use too.
 func TestADeviceJoinsAfterMoreAmendmentsHaveExpiredThanAFrameHolds(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("it hashes hundreds of megabytes")
 	}

@@ -11,9 +11,13 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
-func TestCutOffLinksAreSavedAgain(t *testing.T) {
+func TestCutOffLinksAreSavedAgain(t *testing.T) { faketime.Test(t, testCutOffLinksAreSavedAgain) }
+
+func testCutOffLinksAreSavedAgain(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(alice.file("/f", "old"), alice.file("/shared", "old"), client.Link("/shared", "/other"))
 	cluster.CloseClient("bob")
@@ -98,6 +102,7 @@ func (u user) changeLinks(r *rand.Rand, dirs []string) error {
 }
 
 func TestLinksStayWholeWhileNodesRestart(t *testing.T) {
+	skip.Slow(t)
 	cluster, alice, bob := start(t, 3)
 	carol := as(t, cluster, "carol")
 	dirs := []string{"/a", "/b", "/c"}

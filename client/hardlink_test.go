@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // oneFile checks that these are all the names of one file.
@@ -25,6 +26,10 @@ func (u user) oneFile(text string, names ...string) {
 }
 
 func TestAChangeThroughOneNameShowsThroughAll(t *testing.T) {
+	faketime.Test(t, testAChangeThroughOneNameShowsThroughAll)
+}
+
+func testAChangeThroughOneNameShowsThroughAll(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), client.Mkdir("/d/e", none), alice.file("/f", "one"), client.Link("/f", "/d/e/g"))
 	bob.oneFile("one", "/f", "/d/e/g")
@@ -50,6 +55,10 @@ func TestAChangeThroughOneNameShowsThroughAll(t *testing.T) {
 }
 
 func TestHardLinksInAProtectedDirectory(t *testing.T) {
+	faketime.Test(t, testHardLinksInAProtectedDirectory)
+}
+
+func testHardLinksInAProtectedDirectory(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/p", none), alice.file("/outside", "text"))
 	alice.ok(alice.rule("/p", nil, who("alice"), true))
@@ -66,7 +75,9 @@ func TestHardLinksInAProtectedDirectory(t *testing.T) {
 	bob.oneFile("two", "/p/f")
 }
 
-func TestTheHistoryOfALinkedFile(t *testing.T) {
+func TestTheHistoryOfALinkedFile(t *testing.T) { faketime.Test(t, testTheHistoryOfALinkedFile) }
+
+func testTheHistoryOfALinkedFile(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/f", "one"))
 	alice.apply(client.Link("/f", "/d/g"))
@@ -95,6 +106,10 @@ func TestTheHistoryOfALinkedFile(t *testing.T) {
 }
 
 func TestRestoreChangesNoNameOutsideItsPath(t *testing.T) {
+	faketime.Test(t, testRestoreChangesNoNameOutsideItsPath)
+}
+
+func testRestoreChangesNoNameOutsideItsPath(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/a", "shared"), client.Link("/d/a", "/d/b"))
 	alice.apply(alice.file("/d/c", "c"), alice.file("/d/e", "e"))
@@ -118,6 +133,10 @@ func TestRestoreChangesNoNameOutsideItsPath(t *testing.T) {
 }
 
 func TestATreeWithThousandsOfLinksIsRemovedInParts(t *testing.T) {
+	faketime.Test(t, testATreeWithThousandsOfLinksIsRemovedInParts)
+}
+
+func testATreeWithThousandsOfLinksIsRemovedInParts(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	const files = 3000
 	changes := []client.Change{client.Mkdir("/store", none), client.Mkdir("/project", none), client.Mkdir("/project/modules", none)}
@@ -155,7 +174,7 @@ func TestAChangeThroughAnotherNameLeavesNoStaleCache(t *testing.T) {
 		"remove tree": client.RemoveAll("/out"),
 	} {
 		for _, writer := range []string{"alice", "bob"} {
-			t.Run(name+" by "+writer, func(t *testing.T) {
+			faketime.Run(t, name+" by "+writer, func(t *testing.T) {
 				cluster, alice, bob := start(t, 1)
 				bob.apply(client.Mkdir("/in", none), client.Mkdir("/in/d", none), client.Mkdir("/out", none))
 				bob.apply(bob.file("/in/d/plain", "1"), bob.file("/out/plain", "1"))
@@ -199,6 +218,10 @@ func TestAHolderSeesItsOwnWriteThroughAnotherNameAsSoonAsOthersDo(t *testing.T) 
 }
 
 func TestAHardLinkCannotMakeAColleaguesFileUnwritable(t *testing.T) {
+	faketime.Test(t, testAHardLinkCannotMakeAColleaguesFileUnwritable)
+}
+
+func testAHardLinkCannotMakeAColleaguesFileUnwritable(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/carol", none))
 	alice.ok(alice.rule("/carol", nil, who("carol"), false))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // log returns a line for each version: who did what, and the bytes.
@@ -56,7 +57,9 @@ func (u user) diff(from, to *client.View, path string) (lines []string) {
 	return lines
 }
 
-func TestLogShowsEveryVersion(t *testing.T) {
+func TestLogShowsEveryVersion(t *testing.T) { faketime.Test(t, testLogShowsEveryVersion) }
+
+func testLogShowsEveryVersion(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/f", "1"))
 	second := bob.apply(bob.file("/d/f", "2"))
@@ -93,6 +96,10 @@ func TestLogShowsEveryVersion(t *testing.T) {
 }
 
 func TestLogOfAProtectedFileAcrossPolicies(t *testing.T) {
+	faketime.Test(t, testLogOfAProtectedFileAcrossPolicies)
+}
+
+func testLogOfAProtectedFileAcrossPolicies(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/keys", none))
 	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/keys", Writers: []string{"alice", "bob"}, Protected: true}))
@@ -108,7 +115,9 @@ func TestLogOfAProtectedFileAcrossPolicies(t *testing.T) {
 	bob.lists("/", "keys")
 }
 
-func TestDiffCostsWhatChanged(t *testing.T) {
+func TestDiffCostsWhatChanged(t *testing.T) { faketime.Test(t, testDiffCostsWhatChanged) }
+
+func testDiffCostsWhatChanged(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	changes := []client.Change{client.Mkdir("/big", none)}
 	for i := range 4000 {
@@ -134,7 +143,9 @@ func TestDiffCostsWhatChanged(t *testing.T) {
 	}
 }
 
-func TestRestoreASnapshot(t *testing.T) {
+func TestRestoreASnapshot(t *testing.T) { faketime.Test(t, testRestoreASnapshot) }
+
+func testRestoreASnapshot(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/p", none), client.Mkdir("/p/d", none), client.Mkdir("/p/d/sub", none), alice.file("/p/d/sub/f", "deep"),
 		alice.file("/p/d/a", "a"), alice.file("/p/d/kind", "file"), client.Symlink("/p/d/link", "a", none),
@@ -164,7 +175,9 @@ func TestRestoreASnapshot(t *testing.T) {
 	bob.is(err, client.ErrNotExist)
 }
 
-func TestRecentChanges(t *testing.T) {
+func TestRecentChanges(t *testing.T) { faketime.Test(t, testRecentChanges) }
+
+func testRecentChanges(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), client.Mkdir("/secret", none))
 	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/secret", Writers: []string{"alice"}, Readers: []string{"alice"}}))
@@ -187,6 +200,10 @@ func TestRecentChanges(t *testing.T) {
 }
 
 func TestAnOpenFileFollowsItsBlocksToNewNodes(t *testing.T) {
+	faketime.Test(t, testAnOpenFileFollowsItsBlocksToNewNodes)
+}
+
+func testAnOpenFileFollowsItsBlocksToNewNodes(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(alice.file("/f", strings.Repeat("x", 100<<10)))
 	info := bob.stat("/f")
@@ -202,6 +219,10 @@ func TestAnOpenFileFollowsItsBlocksToNewNodes(t *testing.T) {
 
 // The file comes and goes within one epoch, so no old state holds it.
 func TestLogShowsNoVersionFromBeforeProtection(t *testing.T) {
+	faketime.Test(t, testLogShowsNoVersionFromBeforeProtection)
+}
+
+func testLogShowsNoVersionFromBeforeProtection(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	bob.apply(client.Mkdir("/keys", none))
 	bob.apply(bob.file("/keys/release.pub", "Bob's key"), client.Remove("/keys/release.pub"))

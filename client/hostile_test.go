@@ -13,10 +13,15 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // Servers cannot check what they cannot read, so a writer can store anything.
 func TestAHostileWriterHarmsOnlyItsOwnEntries(t *testing.T) {
+	faketime.Test(t, testAHostileWriterHarmsOnlyItsOwnEntries)
+}
+
+func testAHostileWriterHarmsOnlyItsOwnEntries(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/good", "x"))
 	named := func(name, at string) func(*secret.Zone, *format.Change) {
@@ -46,7 +51,9 @@ func TestAHostileWriterHarmsOnlyItsOwnEntries(t *testing.T) {
 
 // Bob uses none of the zone's keys: he is a writer who may not read, or no longer.
 // He names the root of Alice's file with a key that he knows, and she copies that.
-func TestACopyGivesAwayNoKey(t *testing.T) {
+func TestACopyGivesAwayNoKey(t *testing.T) { faketime.Test(t, testACopyGivesAwayNoKey) }
+
+func testACopyGivesAwayNoKey(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(alice.file("/secret", "the release key"))
 	target, block, err := alice.Stored(alice.ctx, "/secret")
@@ -73,6 +80,10 @@ func TestACopyGivesAwayNoKey(t *testing.T) {
 
 // An update under old keys would show the servers the file's key.
 func TestASaveAfterARevocationGivesAwayNoKey(t *testing.T) {
+	faketime.Test(t, testASaveAfterARevocationGivesAwayNoKey)
+}
+
+func testASaveAfterARevocationGivesAwayNoKey(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	bob.apply(bob.file("/old", "the release key"))
 	stolen := must(as(t, cluster, "carol").Zone(alice.ctx, "/new"))
@@ -99,6 +110,10 @@ func TestASaveAfterARevocationGivesAwayNoKey(t *testing.T) {
 
 // Its readers would take a block that never came for one that is withheld.
 func TestAWriterCannotFrameTheServers(t *testing.T) {
+	faketime.Test(t, testAWriterCannotFrameTheServers)
+}
+
+func testAWriterCannotFrameTheServers(t *testing.T) {
 	_, _, bob := start(t, 1)
 	index := codec.Encode(&format.Index{Children: []format.Hash{{1}}})
 	for levels, root := range map[uint8][]byte{1: {}, 2: index} {
@@ -112,7 +127,9 @@ func TestAWriterCannotFrameTheServers(t *testing.T) {
 }
 
 // An honest node notices the rot itself, and says that it has no such block.
-func TestARottenBlockIsNeverRead(t *testing.T) {
+func TestARottenBlockIsNeverRead(t *testing.T) { faketime.Test(t, testARottenBlockIsNeverRead) }
+
+func testARottenBlockIsNeverRead(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(alice.file("/f", noiseText(1, 500<<10)))
 	cluster.Stop(0)
@@ -135,7 +152,9 @@ func TestARottenBlockIsNeverRead(t *testing.T) {
 	}
 }
 
-func TestAKeyFromAnotherHomeIsDamage(t *testing.T) {
+func TestAKeyFromAnotherHomeIsDamage(t *testing.T) { faketime.Test(t, testAKeyFromAnotherHomeIsDamage) }
+
+func testAKeyFromAnotherHomeIsDamage(t *testing.T) {
 	cluster, _, bob := start(t, 1)
 	bob.ok(os.Rename(filepath.Join(cluster.Home("bob"), "key"), filepath.Join(cluster.Home("carol"), "key")))
 	_, err := client.Open(bob.ctx, client.Options{Home: cluster.Home("carol")})

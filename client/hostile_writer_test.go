@@ -20,6 +20,7 @@ import (
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A forgedEntry is a few bytes of a fuzzer's input. Each picks from a list.
@@ -162,6 +163,7 @@ func (term terminal) fetches(honest []string) {
 
 // Bob stores what no honest client would, beside some honest files. Alice, the administrator, then uses the real program on it.
 func FuzzCommandsOnAHostileWritersEntries(f *testing.F) {
+	skip.Slow(f)
 	f.Add([]byte{0, 3, 0, 0, 2, 4, 10, 0, 1, 5, 4, 8, 0, 6, 12, 0, 0, 7, 11, 9}, "")
 	f.Add([]byte{0, 0, 5, 0, 4, 1, 1, 0, 0, 8, 6, 10, 0, 9, 9, 7, 0, 10, 8, 7}, "nonsense")
 	f.Add([]byte{1, 0, 4, 5, 1, 1, 4, 7, 1, 2, 4, 1, 0, 11, 3, 3, 2, 12, 2, 1, 0, 13, 14, 0}, "")

@@ -5,9 +5,14 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func TestARemovalOnConditionOfATreeSparesLaterSaves(t *testing.T) {
+	faketime.Test(t, testARemovalOnConditionOfATreeSparesLaterSaves)
+}
+
+func testARemovalOnConditionOfATreeSparesLaterSaves(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), client.Mkdir("/d/e", none), alice.file("/d/e/f", "old"))
 	removal := func(at string) client.Change {

@@ -10,12 +10,15 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // In these runs, start returns two jobs whose tokens cover everything, and history becomes cold at once.
 // Tests are left out if they need an administrator, or a hold that is renewed in time.
 func TestJobsBehaveAsDevices(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T){
 		"FilesOfEverySize":                           TestFilesOfEverySize,
@@ -49,6 +52,7 @@ func startJobs(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob use
 }
 
 func TestAJobReadsItsColdPastAsItsMakerDoes(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	cluster := inproc.StartCooling(t, 1, nil)
 	alice, bob := as(t, cluster, "alice"), as(t, cluster, "bob")
@@ -111,6 +115,10 @@ func (u user) changesOf(path string) (changes []string) {
 }
 
 func TestAJobLearnsThatItMayNotWriteALinkedFileAndChangesNothing(t *testing.T) {
+	faketime.Test(t, testAJobLearnsThatItMayNotWriteALinkedFileAndChangesNothing)
+}
+
+func testAJobLearnsThatItMayNotWriteALinkedFileAndChangesNothing(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/out", none), alice.file("/out/shared", "x"), alice.file("/out/own", "x"))
 	alice.apply(client.Link("/out/shared", "/outside"), client.Link("/out/own", "/out/twin"))

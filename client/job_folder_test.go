@@ -6,9 +6,14 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func TestAFinishedJobLeavesNoTokenInItsFolder(t *testing.T) {
+	faketime.Test(t, testAFinishedJobLeavesNoTokenInItsFolder)
+}
+
+func testAFinishedJobLeavesNoTokenInItsFolder(t *testing.T) {
 	_, _, bob, token := startForJobs(t, 1)
 	dir := t.TempDir()
 	job := bob.jobIn(dir, token)
@@ -25,6 +30,10 @@ func TestAFinishedJobLeavesNoTokenInItsFolder(t *testing.T) {
 }
 
 func TestAJobsFolderThatHoldsItsTokenKeepsItsKey(t *testing.T) {
+	faketime.Test(t, testAJobsFolderThatHoldsItsTokenKeepsItsKey)
+}
+
+func testAJobsFolderThatHoldsItsTokenKeepsItsKey(t *testing.T) {
 	_, _, bob, token := startForJobs(t, 1)
 	dir := t.TempDir()
 	folder := home.Dir(must(client.NewJob(dir, token, "")))

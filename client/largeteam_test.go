@@ -13,10 +13,15 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 func TestAnAmendmentDoesNotRewriteALargePolicy(t *testing.T) {
+	faketime.Test(t, testAnAmendmentDoesNotRewriteALargePolicy)
+}
+
+func testAnAmendmentDoesNotRewriteALargePolicy(t *testing.T) {
 	cluster, ctx := inproc.Start(t, 1), t.Context()
 	alice := cluster.Client("alice")
 	users := len(must(alice.Policy(ctx)).Users)

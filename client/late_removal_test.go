@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func TestARemovalThatWasGivenUpOnIsNotSentMuchLater(t *testing.T) {
 	for name, protected := range map[string]bool{"in a plain directory": false, "in a protected one": true} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			cluster, alice, bob := start(t, 1)
 			alice.apply(client.Mkdir("/d", none))
 			alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/d", Writers: who("alice", "bob"), Protected: protected}))

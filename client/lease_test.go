@@ -20,7 +20,9 @@ import (
 	"forkguard.dev/forkguard/internal/device/home"
 	labcluster "forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // lease reads a path until the cache answers, and returns the lease that it does so under.
@@ -90,7 +92,7 @@ func TestEveryKindOfChangeRecallsALease(t *testing.T) {
 		"rename ancestor": client.Rename("/a", "/z"),
 		"remove ancestor": client.RemoveAll("/a"),
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			_, alice, bob := start(t, 1)
 			bob.apply(client.Mkdir("/a", none), client.Mkdir("/a/b", none), bob.file("/a/b/f", "1"), bob.file("/a/g", "1"))
 			var told atomic.Bool
@@ -127,6 +129,10 @@ func (u user) seesAs(other user, path string) client.Info {
 }
 
 func TestTheCacheFollowsItsHoldersUpdates(t *testing.T) {
+	faketime.Test(t, testTheCacheFollowsItsHoldersUpdates)
+}
+
+func testTheCacheFollowsItsHoldersUpdates(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	// Alice only says what is true. A seal for each of her reads would be most of the test's work.
 	alice.ctx = device.SealFirst(alice.ctx, false)
@@ -157,6 +163,10 @@ func TestTheCacheFollowsItsHoldersUpdates(t *testing.T) {
 }
 
 func TestUnpackingIntoAPrivateTreeNeedsNoReads(t *testing.T) {
+	faketime.Test(t, testUnpackingIntoAPrivateTreeNeedsNoReads)
+}
+
+func testUnpackingIntoAPrivateTreeNeedsNoReads(t *testing.T) {
 	_, alice, bob := start(t, 3)
 	bob.apply(client.Mkdir("/w", none))
 	bob.lease("/w/missing")
@@ -182,6 +192,10 @@ func TestUnpackingIntoAPrivateTreeNeedsNoReads(t *testing.T) {
 }
 
 func TestAColdWalkListsAheadAndALaterLeaseChecksTheCacheByHash(t *testing.T) {
+	faketime.Test(t, testAColdWalkListsAheadAndALaterLeaseChecksTheCacheByHash)
+}
+
+func testAColdWalkListsAheadAndALaterLeaseChecksTheCacheByHash(t *testing.T) {
 	_, alice, bob := start(t, 3)
 	const dirs, files = 40, 30
 	paths := bob.fill("/repo", dirs, files)
@@ -205,6 +219,10 @@ func TestAColdWalkListsAheadAndALaterLeaseChecksTheCacheByHash(t *testing.T) {
 }
 
 func TestALargeDirectoryIsListedFromTheCache(t *testing.T) {
+	faketime.Test(t, testALargeDirectoryIsListedFromTheCache)
+}
+
+func testALargeDirectoryIsListedFromTheCache(t *testing.T) {
 	_, _, bob := start(t, 1)
 	paths := bob.fill("/big", 1, format.MaxPage+100)
 	bob.lease(paths[0])
@@ -219,6 +237,10 @@ func TestALargeDirectoryIsListedFromTheCache(t *testing.T) {
 }
 
 func TestASaveOutwaitsADeadHolderAndHoldsUpNoOther(t *testing.T) {
+	faketime.Test(t, testASaveOutwaitsADeadHolderAndHoldsUpNoOther)
+}
+
+func testASaveOutwaitsADeadHolderAndHoldsUpNoOther(t *testing.T) {
 	cluster, alice, _ := start(t, 3)
 	bob, cable := onCable(t, cluster, "bob")
 	bob.apply(client.Mkdir("/d", none), bob.file("/d/f", "old"))
@@ -248,6 +270,10 @@ func TestASaveOutwaitsADeadHolderAndHoldsUpNoOther(t *testing.T) {
 }
 
 func TestSubmittedUpdatesKeepTheirOrderBehindALease(t *testing.T) {
+	faketime.Test(t, testSubmittedUpdatesKeepTheirOrderBehindALease)
+}
+
+func testSubmittedUpdatesKeepTheirOrderBehindALease(t *testing.T) {
 	cluster, alice, _ := start(t, 3)
 	bob, cable := onCable(t, cluster, "bob")
 	bob.apply(client.Mkdir("/d", none), bob.file("/d/f", "old"))
@@ -270,6 +296,10 @@ func TestSubmittedUpdatesKeepTheirOrderBehindALease(t *testing.T) {
 }
 
 func TestAnOwnerSavesWhatItDeferredBeforeAnotherWrites(t *testing.T) {
+	faketime.Test(t, testAnOwnerSavesWhatItDeferredBeforeAnotherWrites)
+}
+
+func testAnOwnerSavesWhatItDeferredBeforeAnotherWrites(t *testing.T) {
 	_, alice, bob := start(t, 3)
 	bob.apply(client.Mkdir("/w", none))
 	l := bob.own("/w")
@@ -286,6 +316,7 @@ func TestAnOwnerSavesWhatItDeferredBeforeAnotherWrites(t *testing.T) {
 }
 
 func TestNoReadIsStaleWhileNodesRestartAndHoldersAreCutOff(t *testing.T) {
+	skip.Slow(t)
 	cluster, alice, _ := start(t, 3)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/n", ""))
 	var (
@@ -326,7 +357,9 @@ func TestNoReadIsStaleWhileNodesRestartAndHoldersAreCutOff(t *testing.T) {
 	}
 }
 
-func TestRevokingOutlastsTheLease(t *testing.T) {
+func TestRevokingOutlastsTheLease(t *testing.T) { faketime.Test(t, testRevokingOutlastsTheLease) }
+
+func testRevokingOutlastsTheLease(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	bob, cable := onCable(t, cluster, "bob")
 	bob.apply(client.Mkdir("/d", none), bob.file("/d/f", "1"))
@@ -339,6 +372,10 @@ func TestRevokingOutlastsTheLease(t *testing.T) {
 }
 
 func TestNoLeaseWhereItIsTurnedOffOrWouldRestOnVouches(t *testing.T) {
+	faketime.Test(t, testNoLeaseWhereItIsTurnedOffOrWouldRestOnVouches)
+}
+
+func testNoLeaseWhereItIsTurnedOffOrWouldRestOnVouches(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	bob := reopen(t, cluster, "bob", client.Options{NoLeases: true})
 	bob.apply(client.Mkdir("/d", none))
@@ -404,6 +441,10 @@ func BenchmarkSaveUnder200Holders(b *testing.B) {
 }
 
 func TestTheRootKeepsItsLinkCountUnderALease(t *testing.T) {
+	faketime.Test(t, testTheRootKeepsItsLinkCountUnderALease)
+}
+
+func testTheRootKeepsItsLinkCountUnderALease(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	bob.apply(client.Mkdir("/a", none))
 	bob.own("/")
@@ -414,7 +455,11 @@ func TestTheRootKeepsItsLinkCountUnderALease(t *testing.T) {
 }
 
 func TestANewcomerDoesNotWaitOutABreakThatAnIdleUserCanConfirm(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANewcomerDoesNotWaitOutABreakThatAnIdleUserCanConfirm)
+}
+
+func testANewcomerDoesNotWaitOutABreakThatAnIdleUserCanConfirm(t *testing.T) {
+	faketime.Parallel(t)
 	cluster := inproc.Start(t, 1)
 	bob, cable := onCable(t, cluster, "bob")
 	bob.apply(client.Mkdir("/d", none), bob.file("/d/f", "old"))
@@ -442,7 +487,11 @@ func TestANewcomerDoesNotWaitOutABreakThatAnIdleUserCanConfirm(t *testing.T) {
 }
 
 func TestTheHomesSettingTurnsLeasesOff(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testTheHomesSettingTurnsLeasesOff)
+}
+
+func testTheHomesSettingTurnsLeasesOff(t *testing.T) {
+	faketime.Parallel(t)
 	cluster := inproc.Start(t, 1)
 	dir := home.Dir(cluster.Home("bob"))
 	settings := must(dir.Settings())
@@ -486,6 +535,10 @@ func BenchmarkWalkOfAMillionFiles(b *testing.B) {
 }
 
 func TestRevokingAgainOutlastsTheLeaseToo(t *testing.T) {
+	faketime.Test(t, testRevokingAgainOutlastsTheLeaseToo)
+}
+
+func testRevokingAgainOutlastsTheLeaseToo(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	bob, cable := onCable(t, cluster, "bob")
 	bob.apply(client.Mkdir("/d", none), bob.file("/d/f", "1"))

@@ -7,6 +7,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -56,7 +57,7 @@ func TestWhoeverGetsALeaversNameHasNoneOfHisRights(t *testing.T) {
 			alice.ok(alice.Revoke(alice.ctx, "bob", "test"))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			cluster, alice, bob := start(t, 1)
 			giveBobEverything(alice)
 			bob.apply(bob.file("/pages/page", "his last"))
@@ -74,6 +75,10 @@ func TestWhoeverGetsALeaversNameHasNoneOfHisRights(t *testing.T) {
 }
 
 func TestAUserWhoLosesHisOnlyDeviceKeepsHisRights(t *testing.T) {
+	faketime.Test(t, testAUserWhoLosesHisOnlyDeviceKeepsHisRights)
+}
+
+func testAUserWhoLosesHisOnlyDeviceKeepsHisRights(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	giveBobEverything(alice)
 	alice.ok(alice.Revoke(alice.ctx, "bob", "test"))
@@ -83,6 +88,10 @@ func TestAUserWhoLosesHisOnlyDeviceKeepsHisRights(t *testing.T) {
 }
 
 func TestAResumeGivesALeaversNameNoRightsBack(t *testing.T) {
+	faketime.Test(t, testAResumeGivesALeaversNameNoRightsBack)
+}
+
+func testAResumeGivesALeaversNameNoRightsBack(t *testing.T) {
 	th := newTheft(t)
 	giveBobEverything(th.alice)
 	th.rollBack(quiet)

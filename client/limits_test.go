@@ -11,12 +11,17 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/device/gossip"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func TestWhatIsOverALimitIsRefusedInWords(t *testing.T) {
+	faketime.Test(t, testWhatIsOverALimitIsRefusedInWords)
+}
+
+func testWhatIsOverALimitIsRefusedInWords(t *testing.T) {
 	alice, ctx := inproc.Start(t, 1).Client("alice"), t.Context()
 	ballast := client.Attr{Xattrs: map[string][]byte{"user.x": make([]byte, 8000)}}
 	fx.Must(alice.Apply(ctx, client.Mkdir("/keys", client.Attr{}), client.Mkdir("/x", client.Attr{}), client.Mkdir("/x/y", client.Attr{})))

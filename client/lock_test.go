@@ -13,7 +13,10 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 var exclusive, shared = client.WholeFile(true), client.WholeFile(false)
@@ -31,7 +34,7 @@ func (c *cable) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if c.isCut {
 		return nil, errors.New("the cable is cut")
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := dial.TCP(ctx, addr)
 	if err == nil {
 		c.conns = append(c.conns, conn)
 	}
@@ -75,7 +78,9 @@ func (u user) lockOf(path string) *client.Lock {
 	return u.NewLock(path, u.stat(path).ID, client.RangeLock)
 }
 
-func TestLocksConflictByRangeAndKind(t *testing.T) {
+func TestLocksConflictByRangeAndKind(t *testing.T) { faketime.Test(t, testLocksConflictByRangeAndKind) }
+
+func testLocksConflictByRangeAndKind(t *testing.T) {
 	_, alice, bob := start(t, 3)
 	ctx := alice.ctx
 	alice.apply(alice.file("/f", "1"))
@@ -110,7 +115,9 @@ func TestLocksConflictByRangeAndKind(t *testing.T) {
 	bob.ok(b.TryLock(ctx, exclusive))
 }
 
-func TestLocksNeedPermission(t *testing.T) {
+func TestLocksNeedPermission(t *testing.T) { faketime.Test(t, testLocksNeedPermission) }
+
+func testLocksNeedPermission(t *testing.T) {
 	cluster, alice, bob := start(t, 3)
 	alice.apply(client.Mkdir("/d", none))
 	alice.ok(alice.rule("/d", nil, who("alice"), false))
@@ -126,7 +133,9 @@ func TestLocksNeedPermission(t *testing.T) {
 	bob.is(l.Confirm(bob.ctx), client.ErrLockLost)
 }
 
-func TestAWaitThatEndsLeavesNoLock(t *testing.T) {
+func TestAWaitThatEndsLeavesNoLock(t *testing.T) { faketime.Test(t, testAWaitThatEndsLeavesNoLock) }
+
+func testAWaitThatEndsLeavesNoLock(t *testing.T) {
 	cluster, alice, _ := start(t, 3)
 	bob, cable := onCable(t, cluster, "bob")
 	alice.apply(alice.file("/f", "1"))
@@ -139,7 +148,9 @@ func TestAWaitThatEndsLeavesNoLock(t *testing.T) {
 	bob.is(b.Lock(bob.briefly(), exclusive), client.ErrNoAnswer)
 }
 
-func TestAHolderThatIsCutOffIsFenced(t *testing.T) {
+func TestAHolderThatIsCutOffIsFenced(t *testing.T) { faketime.Test(t, testAHolderThatIsCutOffIsFenced) }
+
+func testAHolderThatIsCutOffIsFenced(t *testing.T) {
 	cluster, alice, _ := start(t, 3)
 	bob, cable := onCable(t, cluster, "bob")
 	alice.apply(alice.file("/f", "0"), alice.file("/other", ""))
@@ -177,6 +188,10 @@ func TestAHolderThatIsCutOffIsFenced(t *testing.T) {
 }
 
 func TestALockedCounterLosesNoIncrementWhileNodesRestart(t *testing.T) {
+	faketime.Test(t, testALockedCounterLosesNoIncrementWhileNodesRestart)
+}
+
+func testALockedCounterLosesNoIncrementWhileNodesRestart(t *testing.T) {
 	cluster, alice, bob := start(t, 3)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/n", "0"))
 	const each = 15
@@ -221,7 +236,11 @@ func (u user) increment(path string) error {
 }
 
 func TestTheOnlyUserTakesOverItsCrashedProcessesLock(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testTheOnlyUserTakesOverItsCrashedProcessesLock)
+}
+
+func testTheOnlyUserTakesOverItsCrashedProcessesLock(t *testing.T) {
+	faketime.Parallel(t)
 	cluster := inproc.Start(t, 1, "alice")
 	alice := reopen(t, cluster, "alice", client.Options{})
 	alice.apply(alice.file("/f", "1"))
@@ -237,6 +256,7 @@ func TestTheOnlyUserTakesOverItsCrashedProcessesLock(t *testing.T) {
 }
 
 func TestCopiesOfOneHomeExcludeEachOther(t *testing.T) {
+	skip.Slow(t)
 	cluster, _, bob := startAlone(t, 1)
 	bob.apply(bob.file("/n", "0"))
 	copyHome(t, cluster, "bob", "twin")
@@ -257,6 +277,10 @@ func TestCopiesOfOneHomeExcludeEachOther(t *testing.T) {
 // Each client numbers its holds from one, and so does a client that has recovered
 // from an alarm. A fence must not pass because some other hold has its number.
 func TestAFenceIsNotMistakenForAnotherHold(t *testing.T) {
+	faketime.Test(t, testAFenceIsNotMistakenForAnotherHold)
+}
+
+func testAFenceIsNotMistakenForAnotherHold(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(alice.file("/f", "0"), alice.file("/other", ""))
 	theirs, own := alice.lockOf("/f"), bob.lockOf("/other")
@@ -266,6 +290,10 @@ func TestAFenceIsNotMistakenForAnotherHold(t *testing.T) {
 }
 
 func TestSnapshotsChangeOnlyWhileTheirFencesHold(t *testing.T) {
+	faketime.Test(t, testSnapshotsChangeOnlyWhileTheirFencesHold)
+}
+
+func testSnapshotsChangeOnlyWhileTheirFencesHold(t *testing.T) {
 	cluster, _, bob := start(t, 1)
 	alice, cable := onCable(t, cluster, "alice")
 	alice.apply(alice.file("/f", ""))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // written returns the contents of each version in a path's log, and the stretches that it left out.
@@ -22,6 +23,10 @@ func (u user) written(path string) (texts []string, unproven []client.Stretch) {
 }
 
 func TestALogGoesOnAcrossChangesOfADirectorysReaders(t *testing.T) {
+	faketime.Test(t, testALogGoesOnAcrossChangesOfADirectorysReaders)
+}
+
+func testALogGoesOnAcrossChangesOfADirectorysReaders(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none))
 	comeAndGo := func(text string) {

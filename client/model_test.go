@@ -12,6 +12,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A model maps each path to a file's text, or to isDir.
@@ -139,6 +140,7 @@ func (m model) check(u user, dir string) {
 // Users take turns at random, while clients restart and keys rotate. All revocations
 // share the deadline that begins with the test, so no other test takes its CPU.
 func TestAgainstAModel(t *testing.T) {
+	skip.Slow(t)
 	cluster, alice, _ := startAlone(t, 3)
 	r, m, names := seeded.Rand(t), model{}, []string{"alice", "bob", "carol"}
 	anyone := func() user { return as(t, cluster, names[r.IntN(3)]) }

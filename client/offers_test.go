@@ -6,10 +6,15 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // Alice's amendment loses to Bob's, and she then gives up. The servers have had Carol's grant all the same.
 func TestAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent(t *testing.T) {
+	faketime.Test(t, testAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent)
+}
+
+func testAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	as(t, cluster, "carol")
 	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))

@@ -17,11 +17,14 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/node"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // A meddler sees each frame that a device sends to a hostile node. It returns the body
@@ -61,7 +64,7 @@ func openBehindOneHostileNode(t *testing.T, cluster *inproc.Cluster, meddle medd
 		if hostile.CompareAndSwap(nil, addr) || hostile.Load() == addr {
 			addr = fronts[addr]
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return dial.TCP(ctx, addr)
 	}
 	bob := fx.Must(client.Open(ctx, client.Options{Home: cluster.Home("bob"), Dial: dial}))
 	t.Cleanup(func() { bob.Close(ctx) })
@@ -83,6 +86,10 @@ func passFrames(from, to *wire.Conn, meddle meddler) {
 
 // Anybody can redact an update, and that makes it void.
 func TestADeviceLeavesANodeThatVoidsItsUpdates(t *testing.T) {
+	faketime.Test(t, testADeviceLeavesANodeThatVoidsItsUpdates)
+}
+
+func testADeviceLeavesANodeThatVoidsItsUpdates(t *testing.T) {
 	bob := openBehindOneHostileNode(t, inproc.Start(t, 3), func(device *wire.Conn, kind wire.Kind, body []byte) []byte {
 		var request wire.Request
 		if device.Service != wire.Session || kind != wire.KindRequest || codec.Decode(body, &request) != nil {
@@ -101,6 +108,10 @@ func TestADeviceLeavesANodeThatVoidsItsUpdates(t *testing.T) {
 }
 
 func TestOneNodeThatSaysExpiredFailsNoAudit(t *testing.T) {
+	faketime.Test(t, testOneNodeThatSaysExpiredFailsNoAudit)
+}
+
+func testOneNodeThatSaysExpiredFailsNoAudit(t *testing.T) {
 	bob := openBehindOneHostileNode(t, inproc.Start(t, 3), func(device *wire.Conn, kind wire.Kind, body []byte) []byte {
 		if device.Service != wire.Archive || kind != wire.CallEpochs {
 			return body
@@ -118,7 +129,11 @@ func TestOneNodeThatSaysExpiredFailsNoAudit(t *testing.T) {
 
 // A device with an alarm first calls a node to ask for the amendments.
 func TestOneNodeThatHidesAResumeFailsNoRecovery(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testOneNodeThatHidesAResumeFailsNoRecovery)
+}
+
+func testOneNodeThatHidesAResumeFailsNoRecovery(t *testing.T) {
+	faketime.Parallel(t)
 	cluster := inproc.Start(t, 3)
 	bob := openBehindOneHostileNode(t, cluster, func(device *wire.Conn, kind wire.Kind, body []byte) []byte {
 		if device.Service != wire.Archive || kind != wire.CallPolicy || !bytes.HasSuffix(body, codec.Encode(&wire.Range{To: math.MaxUint64})) {
@@ -144,6 +159,7 @@ func TestOneNodeThatHidesAResumeFailsNoRecovery(t *testing.T) {
 
 // Each block is first asked for and sent at a node of its own, so a large file meets the hostile one each time.
 func TestOneNodeThatClaimsEveryBlockFailsNoLargeSave(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	const result wire.Kind = 0
 	for name, lies := range map[string][]wire.Kind{

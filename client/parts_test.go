@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // unlockingBefore returns a context in which a lock is released just before the update with a number, from 1.
@@ -22,6 +23,10 @@ func unlockingBefore(u user, lock *client.Lock, update int) context.Context {
 }
 
 func TestARemovalInPartsStopsWhenItsLockIsLost(t *testing.T) {
+	faketime.Test(t, testARemovalInPartsStopsWhenItsLockIsLost)
+}
+
+func testARemovalInPartsStopsWhenItsLockIsLost(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	changes := []client.Change{alice.file("/lock", ""), client.Mkdir("/store", none), client.Mkdir("/project", none)}
 	for i := range 5000 {
@@ -44,6 +49,10 @@ func TestARemovalInPartsStopsWhenItsLockIsLost(t *testing.T) {
 }
 
 func TestEveryPartIsUnderTheLockOfAnyChange(t *testing.T) {
+	faketime.Test(t, testEveryPartIsUnderTheLockOfAnyChange)
+}
+
+func testEveryPartIsUnderTheLockOfAnyChange(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(alice.file("/lock", ""))
 	lock := alice.lockOf("/lock")

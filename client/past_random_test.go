@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var (
@@ -51,6 +52,7 @@ type pastModel struct {
 var pastDirs = []string{"/a", "/b", "/c"}
 
 func TestThePastUnderRandomRules(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for seed := range seeded.Seeds(t, *pastSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

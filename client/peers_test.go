@@ -22,7 +22,9 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/gossip"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/node"
 )
@@ -34,7 +36,7 @@ var (
 )
 
 func listen(t *testing.T) net.Listener {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := faketime.Listen()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -147,6 +149,7 @@ func (*liar) Judge(context.Context, gossip.Received)          {}
 func (*liar) Alarmed() bool                                   { return false }
 
 func TestAHostilePeerChangesNothing(t *testing.T) {
+	skip.Slow(t)
 	cluster, alice, bob := start(t, 1)
 	carol := as(t, cluster, "carol")
 	carol.apply(client.Mkdir("/d", none))

@@ -19,7 +19,9 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func (u user) rule(path string, readers, writers []string, protected bool) error {
@@ -36,7 +38,9 @@ func (u user) cannotRead(dir string) {
 
 func who(names ...string) []string { return names }
 
-func TestWriters(t *testing.T) {
+func TestWriters(t *testing.T) { faketime.Test(t, testWriters) }
+
+func testWriters(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	carol := as(t, cluster, "carol")
 	alice.apply(client.Mkdir("/top", none), client.Mkdir("/top/d", none), alice.file("/top/d/f", "x"))
@@ -54,7 +58,9 @@ func TestWriters(t *testing.T) {
 	carol.apply(client.RemoveAll("/top"))
 }
 
-func TestZonesFollowTheirReaders(t *testing.T) {
+func TestZonesFollowTheirReaders(t *testing.T) { faketime.Test(t, testZonesFollowTheirReaders) }
+
+func testZonesFollowTheirReaders(t *testing.T) {
 	cluster, alice, bob := start(t, 3)
 	carol, team := as(t, cluster, "carol"), who("@team")
 	alice.ok(alice.AddToGroup(alice.ctx, "team", "bob"))
@@ -95,7 +101,9 @@ func TestZonesFollowTheirReaders(t *testing.T) {
 }
 
 // Each of these clients begins with a policy that is out of date.
-func TestComingBackToOtherKeys(t *testing.T) {
+func TestComingBackToOtherKeys(t *testing.T) { faketime.Test(t, testComingBackToOtherKeys) }
+
+func testComingBackToOtherKeys(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	away := func(name string, meanwhile func()) user {
 		as(t, cluster, name).stat("/")
@@ -115,7 +123,9 @@ func TestComingBackToOtherKeys(t *testing.T) {
 	alice.reads("/b/g", "y")
 }
 
-func TestProtectedDirectory(t *testing.T) {
+func TestProtectedDirectory(t *testing.T) { faketime.Test(t, testProtectedDirectory) }
+
+func testProtectedDirectory(t *testing.T) {
 	cluster, alice, bob := start(t, 3)
 	carol := as(t, cluster, "carol")
 	alice.apply(client.Mkdir("/keys", none))
@@ -177,6 +187,10 @@ func TestAWriterCrashesInAProtectedDirectory(t *testing.T) {
 }
 
 func TestAHostileWriterStallsOnlyThoseInItsDirectory(t *testing.T) {
+	faketime.Test(t, testAHostileWriterStallsOnlyThoseInItsDirectory)
+}
+
+func testAHostileWriterStallsOnlyThoseInItsDirectory(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	cluster.Enrol("mallory")
 	alice.apply(client.Mkdir("/keys", none), client.Mkdir("/src", none), alice.file("/src/f", "x"))
@@ -206,6 +220,10 @@ func TestAHostileWriterStallsOnlyThoseInItsDirectory(t *testing.T) {
 
 // What a view did not wait for, the servers could have hidden from it.
 func TestAViewShowsOtherProtectedDirectoriesOnlyWhileTheyAreTheSame(t *testing.T) {
+	faketime.Test(t, testAViewShowsOtherProtectedDirectoriesOnlyWhileTheyAreTheSame)
+}
+
+func testAViewShowsOtherProtectedDirectoriesOnlyWhileTheyAreTheSame(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	for _, dir := range []string{"/still", "/busy"} {
 		alice.apply(client.Mkdir(dir, none))
@@ -233,6 +251,7 @@ func (c slowConn) Write(p []byte) (int, error) {
 
 // The amendment must anchor the thief's last link, which is never the last for long.
 func TestAThiefCannotOutrunItsRevocation(t *testing.T) {
+	skip.Slow(t)
 	cluster, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/keys", none))
 	alice.ok(alice.rule("/keys", nil, who("bob"), true))
@@ -271,7 +290,9 @@ func TestAThiefCannotOutrunItsRevocation(t *testing.T) {
 	as(t, cluster, "carol").reads("/keys/f", "x")
 }
 
-func TestRevocation(t *testing.T) {
+func TestRevocation(t *testing.T) { faketime.Test(t, testRevocation) }
+
+func testRevocation(t *testing.T) {
 	cluster, alice, bob := start(t, 3)
 	home := filepath.Join(t.TempDir(), "phone")
 	request, err := client.NewDevice(home, "bob", "phone", nil)
@@ -299,6 +320,10 @@ func TestRevocation(t *testing.T) {
 }
 
 func TestUpdatesInFlightSurviveARotation(t *testing.T) {
+	faketime.Test(t, testUpdatesInFlightSurviveARotation)
+}
+
+func testUpdatesInFlightSurviveARotation(t *testing.T) {
 	cluster, alice, bob := start(t, 3)
 	cluster.Enrol("t0", "t1", "t2")
 	bob.apply(bob.file("/0", "x"))
@@ -325,7 +350,9 @@ func TestUpdatesInFlightSurviveARotation(t *testing.T) {
 	alice.lists("/", "300")
 }
 
-func TestWhatAdministratorsCannotDo(t *testing.T) {
+func TestWhatAdministratorsCannotDo(t *testing.T) { faketime.Test(t, testWhatAdministratorsCannotDo) }
+
+func testWhatAdministratorsCannotDo(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	before, err := alice.Policy(alice.ctx)
 	alice.ok(err)
@@ -351,7 +378,9 @@ func TestWhatAdministratorsCannotDo(t *testing.T) {
 	}
 }
 
-func TestTwoAdministratorsAtOnce(t *testing.T) {
+func TestTwoAdministratorsAtOnce(t *testing.T) { faketime.Test(t, testTwoAdministratorsAtOnce) }
+
+func testTwoAdministratorsAtOnce(t *testing.T) {
 	_, alice, bob := start(t, 3)
 	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
 	var all sync.WaitGroup
@@ -369,7 +398,9 @@ func TestTwoAdministratorsAtOnce(t *testing.T) {
 	}
 }
 
-func TestInvitations(t *testing.T) {
+func TestInvitations(t *testing.T) { faketime.Test(t, testInvitations) }
+
+func testInvitations(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	home, good := filepath.Join(t.TempDir(), "eve"), alice.Invitation()
 	_, err := client.Open(alice.ctx, client.Options{Home: home})
@@ -402,6 +433,10 @@ func TestInvitations(t *testing.T) {
 }
 
 func TestServersHoldNothingInTheClear(t *testing.T) {
+	faketime.Test(t, testServersHoldNothingInTheClear)
+}
+
+func testServersHoldNothingInTheClear(t *testing.T) {
 	cluster, alice, bob := start(t, 3)
 	const word = "xyzzy-plugh"
 	dir := "/" + word
@@ -430,7 +465,9 @@ func TestServersHoldNothingInTheClear(t *testing.T) {
 	}
 }
 
-func TestAViewOutlivesARotation(t *testing.T) {
+func TestAViewOutlivesARotation(t *testing.T) { faketime.Test(t, testAViewOutlivesARotation) }
+
+func testAViewOutlivesARotation(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(alice.file("/f", "old"))
 	oldKey := alice.keyOf("/f")
@@ -448,7 +485,9 @@ func TestAViewOutlivesARotation(t *testing.T) {
 	}
 }
 
-func TestReplacingTheOnlyNode(t *testing.T) {
+func TestReplacingTheOnlyNode(t *testing.T) { faketime.Test(t, testReplacingTheOnlyNode) }
+
+func testReplacingTheOnlyNode(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	big := noiseText(1, 3<<20)
 	bob.apply(bob.file("/small", "x"), bob.file("/big", big))

@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func (u user) tryPrivate(ctx context.Context, dir string, readers ...string) (*client.HiddenPast, error) {
@@ -123,6 +124,10 @@ func fillMixedTree(alice, bob user) {
 }
 
 func TestADirectoryThatHasFilesIsMadePrivate(t *testing.T) {
+	faketime.Test(t, testADirectoryThatHasFilesIsMadePrivate)
+}
+
+func testADirectoryThatHasFilesIsMadePrivate(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	carol := as(t, cluster, "carol")
 	fillMixedTree(alice, bob)
@@ -198,6 +203,10 @@ func (u user) sealingJob(spec client.TokenSpec) user {
 }
 
 func TestAnInterruptedPrivatisationBreaksNothingAndAdmitsNobody(t *testing.T) {
+	faketime.Test(t, testAnInterruptedPrivatisationBreaksNothingAndAdmitsNobody)
+}
+
+func testAnInterruptedPrivatisationBreaksNothingAndAdmitsNobody(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	fillMixedTree(alice, bob)
 	want := alice.describe(must(alice.View(alice.ctx)), "/")
@@ -234,6 +243,10 @@ func TestAnInterruptedPrivatisationBreaksNothingAndAdmitsNobody(t *testing.T) {
 }
 
 func TestWritersGoOnWhileADirectoryIsMadePrivate(t *testing.T) {
+	faketime.Test(t, testWritersGoOnWhileADirectoryIsMadePrivate)
+}
+
+func testWritersGoOnWhileADirectoryIsMadePrivate(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	const files = 3000
 	note := client.Attr{Xattrs: map[string][]byte{"user.note": []byte("kept")}}
@@ -293,6 +306,10 @@ func TestWritersGoOnWhileADirectoryIsMadePrivate(t *testing.T) {
 }
 
 func TestAHardLinkOutOfADirectoryKeepsItFromBecomingPrivate(t *testing.T) {
+	faketime.Test(t, testAHardLinkOutOfADirectoryKeepsItFromBecomingPrivate)
+}
+
+func testAHardLinkOutOfADirectoryKeepsItFromBecomingPrivate(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/keys", none), client.Mkdir("/keys/deep", none), alice.file("/keys/deep/k", "secret"), client.Link("/keys/deep/k", "/outside"))
 	_, err := alice.tryPrivate(alice.ctx, "/keys", "alice")
@@ -321,7 +338,7 @@ func TestOnlyADirectoryThatHasHadFilesCostsThePast(t *testing.T) {
 		"made again":        {steps{{client.Mkdir("/d", none)}, secret("/d"), {client.RemoveAll("/d")}, {client.Mkdir("/d", none)}}, true},
 		"emptied and moved": {steps{{client.Mkdir("/e", none)}, secret("/e"), {client.Remove("/e/f")}, {client.Rename("/e", "/d")}}, true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			cluster, alice, _ := start(t, 1)
 			for _, changes := range c.steps {
 				alice.apply(changes...)
@@ -338,6 +355,10 @@ func TestOnlyADirectoryThatHasHadFilesCostsThePast(t *testing.T) {
 }
 
 func TestThePastOfADirectoryThatIsPrivateAlreadyIsHidden(t *testing.T) {
+	faketime.Test(t, testThePastOfADirectoryThatIsPrivateAlreadyIsHidden)
+}
+
+func testThePastOfADirectoryThatIsPrivateAlreadyIsHidden(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/keys", none), alice.file("/keys/k", "secret"), alice.file("/public", "x"))
 	epoch := alice.apply(client.Remove("/keys/k")).Epoch
@@ -353,6 +374,10 @@ func TestThePastOfADirectoryThatIsPrivateAlreadyIsHidden(t *testing.T) {
 }
 
 func TestPrivateDirectoriesInsideAndAroundEachOther(t *testing.T) {
+	faketime.Test(t, testPrivateDirectoriesInsideAndAroundEachOther)
+}
+
+func testPrivateDirectoriesInsideAndAroundEachOther(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	for _, dir := range who("/a", "/a/b", "/a/b/c", "/d") {
 		bob.apply(client.Mkdir(dir, none), bob.file(dir+"/f", dir))
@@ -379,6 +404,10 @@ func TestPrivateDirectoriesInsideAndAroundEachOther(t *testing.T) {
 }
 
 func TestARootKeyRecoversBothSidesOfABreak(t *testing.T) {
+	faketime.Test(t, testARootKeyRecoversBothSidesOfABreak)
+}
+
+func testARootKeyRecoversBothSidesOfABreak(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/keys", none), alice.file("/keys/k", "old"))
 	alice.keepSnapshot("old")
@@ -395,6 +424,10 @@ func TestARootKeyRecoversBothSidesOfABreak(t *testing.T) {
 
 // The thief's break names a false key of the tags, follows a key that he keeps back, and is never finished.
 func TestRevokingAThiefAndRekeyingMendsHisBreak(t *testing.T) {
+	faketime.Test(t, testRevokingAThiefAndRekeyingMendsHisBreak)
+}
+
+func testRevokingAThiefAndRekeyingMendsHisBreak(t *testing.T) {
 	s := stealKey(t)
 	alice := s.alice
 	alice.apply(alice.file("/public", "x"))
@@ -411,6 +444,10 @@ func TestRevokingAThiefAndRekeyingMendsHisBreak(t *testing.T) {
 }
 
 func TestAResumeFromBeforeAPrivatisationSaysThatItIsLost(t *testing.T) {
+	faketime.Test(t, testAResumeFromBeforeAPrivatisationSaysThatItIsLost)
+}
+
+func testAResumeFromBeforeAPrivatisationSaysThatItIsLost(t *testing.T) {
 	th := newTheft(t)
 	alice := th.alice
 	alice.apply(alice.file("/docs/f", "secret"))

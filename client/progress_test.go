@@ -12,11 +12,17 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A device that accepts no vouches replays the whole history to recover, however long that is.
 func TestTheReplayOfARecoveryIsProgress(t *testing.T) {
+	faketime.Test(t, testTheReplayOfARecoveryIsProgress)
+}
+
+func testTheReplayOfARecoveryIsProgress(t *testing.T) {
 	th := newTheft(t)
 	th.rollBack(quiet)
 	th.alice.ok(th.alice.resume())
@@ -85,6 +91,7 @@ func (th *theft) lengthen() {
 }
 
 func TestARecoveryThatRunsOutOfTimeGoesOnWhereItStopped(t *testing.T) {
+	skip.Slow(t)
 	th, tooFew := afterALongHistory(t)
 	for attempt := 1; attempt <= 6; attempt++ {
 		_, err := th.recoverWithin("dave", tooFew)
@@ -98,6 +105,7 @@ func TestARecoveryThatRunsOutOfTimeGoesOnWhereItStopped(t *testing.T) {
 }
 
 func TestARecoveryStartsAfreshIfWhatItHadReplayedIsCutOffToo(t *testing.T) {
+	skip.Slow(t)
 	th := newTheft(t)
 	alice := th.alice
 	th.rollBack(quiet)
@@ -119,7 +127,9 @@ func TestARecoveryStartsAfreshIfWhatItHadReplayedIsCutOffToo(t *testing.T) {
 	as(t, th.Cluster, "dave").apply(client.Mkdir("/again", none))
 }
 
-func TestAStoredBlockIsProgress(t *testing.T) {
+func TestAStoredBlockIsProgress(t *testing.T) { faketime.Test(t, testAStoredBlockIsProgress) }
+
+func testAStoredBlockIsProgress(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/d", none))
 	began := time.Now()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func (u user) readsIn(view *client.View, path, want string) {
@@ -26,6 +27,10 @@ func (u user) protectFor(dir string, writers ...string) {
 }
 
 func TestVersionsOutlastTheirProtection(t *testing.T) {
+	faketime.Test(t, testVersionsOutlastTheirProtection)
+}
+
+func testVersionsOutlastTheirProtection(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/keys", none))
 	alice.protectFor("/keys", "alice")
@@ -49,6 +54,10 @@ func TestVersionsOutlastTheirProtection(t *testing.T) {
 }
 
 func TestADiffGoesOnPastWhatAProtectionHides(t *testing.T) {
+	faketime.Test(t, testADiffGoesOnPastWhatAProtectionHides)
+}
+
+func testADiffGoesOnPastWhatAProtectionHides(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/a", none), alice.file("/a/k", "unsigned"), client.Symlink("/b", "elsewhere", none), alice.file("/c", "code"))
 	old := alice.keepSnapshot("old")
@@ -69,6 +78,10 @@ func TestADiffGoesOnPastWhatAProtectionHides(t *testing.T) {
 }
 
 func TestAListingGoesOnPastAHiddenSymlink(t *testing.T) {
+	faketime.Test(t, testAListingGoesOnPastAHiddenSymlink)
+}
+
+func testAListingGoesOnPastAHiddenSymlink(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Symlink("/keys", "elsewhere", none), alice.file("/code", "code"))
 	old := alice.keepSnapshot("old")
@@ -92,6 +105,10 @@ func TestAListingGoesOnPastAHiddenSymlink(t *testing.T) {
 }
 
 func TestWhoeverIsShutOutStillReadsEarlierSnapshots(t *testing.T) {
+	faketime.Test(t, testWhoeverIsShutOutStillReadsEarlierSnapshots)
+}
+
+func testWhoeverIsShutOutStillReadsEarlierSnapshots(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/public", none), client.Mkdir("/shared", none))
 	alice.ok(alice.rule("/shared", who("alice", "bob"), who("alice"), false))
@@ -115,6 +132,10 @@ func TestWhoeverIsShutOutStillReadsEarlierSnapshots(t *testing.T) {
 }
 
 func TestAProtectionUnderNewKeysHidesOnlyItsOwnPast(t *testing.T) {
+	faketime.Test(t, testAProtectionUnderNewKeysHidesOnlyItsOwnPast)
+}
+
+func testAProtectionUnderNewKeysHidesOnlyItsOwnPast(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/team", none), client.Mkdir("/team/keys", none), alice.file("/team/keys/k", "unsigned"), alice.file("/team/plan", "plan"))
 	old := alice.keepSnapshot("old")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -59,6 +60,10 @@ func (u user) awaitErased(cluster *inproc.Cluster, node int, blocks [][]byte) {
 }
 
 func TestAPurgeReachesEveryFileOfEveryNode(t *testing.T) {
+	faketime.Test(t, testAPurgeReachesEveryFileOfEveryNode)
+}
+
+func testAPurgeReachesEveryFileOfEveryNode(t *testing.T) {
 	cluster, alice, bob := start(t, 3)
 	var blocks [][]byte
 	bob.apply(client.Mkdir("/d", none), bob.file("/d/other", "beside it in the pack"))
@@ -107,6 +112,10 @@ func TestAPurgeReachesEveryFileOfEveryNode(t *testing.T) {
 }
 
 func TestAFileThatIsPurgedWhileOpenIsNoTampering(t *testing.T) {
+	faketime.Test(t, testAFileThatIsPurgedWhileOpenIsNoTampering)
+}
+
+func testAFileThatIsPurgedWhileOpenIsNoTampering(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(alice.file("/leak", noiseText(1, 100<<10)))
 	file, err := bob.OpenFile(bob.ctx, "/leak")
@@ -122,6 +131,10 @@ func TestAFileThatIsPurgedWhileOpenIsNoTampering(t *testing.T) {
 }
 
 func TestAPurgeFollowsAFileThroughItsNames(t *testing.T) {
+	faketime.Test(t, testAPurgeFollowsAFileThroughItsNames)
+}
+
+func testAPurgeFollowsAFileThroughItsNames(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	write := func(path string, size int) { alice.apply(alice.file(path, strings.Repeat("x", size))) }
 	alice.apply(client.Mkdir("/old", none))
@@ -143,7 +156,9 @@ func TestAPurgeFollowsAFileThroughItsNames(t *testing.T) {
 	alice.is(err, client.ErrNotExist)
 }
 
-func TestAPurgeHarmsNoPresentFile(t *testing.T) {
+func TestAPurgeHarmsNoPresentFile(t *testing.T) { faketime.Test(t, testAPurgeHarmsNoPresentFile) }
+
+func testAPurgeHarmsNoPresentFile(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(alice.file("/leak", "template"))
 	alice.apply(client.Write("/copy", alice.OpenInfo(alice.stat("/leak")).Content(), none))
@@ -159,6 +174,10 @@ func TestAPurgeHarmsNoPresentFile(t *testing.T) {
 }
 
 func TestAPurgeFindsAFileInASnapshotThatNoLogReaches(t *testing.T) {
+	faketime.Test(t, testAPurgeFindsAFileInASnapshotThatNoLogReaches)
+}
+
+func testAPurgeFindsAFileInASnapshotThatNoLogReaches(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/first", "1"), alice.file("/leak", "22"), alice.file("/other", "other"))
 	alice.keepSnapshot("old")
@@ -177,7 +196,7 @@ func TestAPurgeFindsAFileInASnapshotThatNoLogReaches(t *testing.T) {
 
 func TestAPurgeFindsWhatWasWrittenOnlyThroughAnotherLink(t *testing.T) {
 	for _, how := range []string{"linked from it", "linked to it", "before the horizon"} {
-		t.Run(how, func(t *testing.T) {
+		faketime.Run(t, how, func(t *testing.T) {
 			cluster, alice, _ := start(t, 1)
 			first, second := "/leak", "/link"
 			if how == "linked to it" {
@@ -195,7 +214,9 @@ func TestAPurgeFindsWhatWasWrittenOnlyThroughAnotherLink(t *testing.T) {
 	}
 }
 
-func TestAPurgeFindsRefusedSaves(t *testing.T) {
+func TestAPurgeFindsRefusedSaves(t *testing.T) { faketime.Test(t, testAPurgeFindsRefusedSaves) }
+
+func testAPurgeFindsRefusedSaves(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/other", "4444"))
 	other := alice.stat("/other")
@@ -215,6 +236,10 @@ func TestAPurgeFindsRefusedSaves(t *testing.T) {
 }
 
 func TestAPurgeFollowsAFileOnFromASnapshot(t *testing.T) {
+	faketime.Test(t, testAPurgeFollowsAFileOnFromASnapshot)
+}
+
+func testAPurgeFollowsAFileOnFromASnapshot(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/a", none), alice.file("/a/leak", "1"))
 	alice.keepSnapshot("old")
@@ -226,6 +251,10 @@ func TestAPurgeFollowsAFileOnFromASnapshot(t *testing.T) {
 }
 
 func TestAPurgeReachesWhatAProtectionHides(t *testing.T) {
+	faketime.Test(t, testAPurgeReachesWhatAProtectionHides)
+}
+
+func testAPurgeReachesWhatAProtectionHides(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/keys", none), alice.file("/keys/k", "1"))
 	old := alice.keepSnapshot("old")
@@ -240,6 +269,10 @@ func TestAPurgeReachesWhatAProtectionHides(t *testing.T) {
 }
 
 func TestAPurgeDoubtsAnOlderFileWhoseIndexIsMissing(t *testing.T) {
+	faketime.Test(t, testAPurgeDoubtsAnOlderFileWhoseIndexIsMissing)
+}
+
+func testAPurgeDoubtsAnOlderFileWhoseIndexIsMissing(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(alice.file("/large", noiseText(1, 5<<20)))
 	alice.loseAllBlocks(cluster)

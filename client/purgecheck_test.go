@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func TestAPurgeSparesAVersionThatReturnsAfterItsPlan(t *testing.T) {
 	const oneLeaf = 768 << 10
 	for _, how := range []string{"restored", "copied", "inside a longer file", "in an epoch that has expired"} {
-		t.Run(how, func(t *testing.T) {
+		faketime.Run(t, how, func(t *testing.T) {
 			cluster, alice, _ := start(t, 1)
 			path, text := "/leak", string(make([]byte, oneLeaf))
 			alice.apply(alice.file(path, text))
@@ -41,6 +42,10 @@ func TestAPurgeSparesAVersionThatReturnsAfterItsPlan(t *testing.T) {
 }
 
 func TestOtherSavesDoNotOutdateAPurgesPlan(t *testing.T) {
+	faketime.Test(t, testOtherSavesDoNotOutdateAPurgesPlan)
+}
+
+func testOtherSavesDoNotOutdateAPurgesPlan(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(alice.file("/leak", "secret"))
 	old := alice.keepSnapshot("old")
@@ -54,6 +59,10 @@ func TestOtherSavesDoNotOutdateAPurgesPlan(t *testing.T) {
 
 // The version can return only if another amendment lifts the bar. Either the restore fails, or the purge does.
 func TestAPurgeSparesAVersionThatReturnsAfterItsLastCheck(t *testing.T) {
+	faketime.Test(t, testAPurgeSparesAVersionThatReturnsAfterItsLastCheck)
+}
+
+func testAPurgeSparesAVersionThatReturnsAfterItsLastCheck(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(alice.file("/leak", "secret"))
 	old := alice.keepSnapshot("old")
@@ -76,6 +85,10 @@ func (u user) longer(path, to, text string) (client.Change, string) {
 }
 
 func TestNoSaveTakesInABlockThatIsBeingPurged(t *testing.T) {
+	faketime.Test(t, testNoSaveTakesInABlockThatIsBeingPurged)
+}
+
+func testNoSaveTakesInABlockThatIsBeingPurged(t *testing.T) {
 	const oneLeaf = 768 << 10
 	_, alice, bob := start(t, 1)
 	text := string(make([]byte, oneLeaf))
@@ -92,6 +105,10 @@ func TestNoSaveTakesInABlockThatIsBeingPurged(t *testing.T) {
 }
 
 func TestOfASaveAndAPurgeThatRaceOneFails(t *testing.T) {
+	faketime.Test(t, testOfASaveAndAPurgeThatRaceOneFails)
+}
+
+func testOfASaveAndAPurgeThatRaceOneFails(t *testing.T) {
 	const oneLeaf = 768 << 10
 	_, alice, bob := start(t, 3)
 	for round := range 8 {
@@ -118,6 +135,10 @@ func TestOfASaveAndAPurgeThatRaceOneFails(t *testing.T) {
 }
 
 func TestAPurgedBlockInsideAFileIsToldWhileANodeIsDown(t *testing.T) {
+	faketime.Test(t, testAPurgedBlockInsideAFileIsToldWhileANodeIsDown)
+}
+
+func testAPurgedBlockInsideAFileIsToldWhileANodeIsDown(t *testing.T) {
 	const oneLeaf = 768 << 10
 	cluster, alice, _ := start(t, 3)
 	text := string(make([]byte, oneLeaf))

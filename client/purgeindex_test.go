@@ -7,9 +7,14 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func TestGarbageIsFreedThoughAPurgedIndexIsInsideAnotherVersion(t *testing.T) {
+	faketime.Test(t, testGarbageIsFreedThoughAPurgedIndexIsInsideAnotherVersion)
+}
+
+func testGarbageIsFreedThoughAPurgedIndexIsInsideAnotherVersion(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(alice.file("/leak", noiseText(1, 8<<20)))
 	outer := codec.Encode(&format.Index{Children: []format.Hash{alice.stat("/leak").Tree}})

@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -38,6 +39,10 @@ func (u user) expireHistory(cluster *inproc.Cluster) {
 }
 
 func TestAPurgeSparesWhatAWriterHasPlantedFromOtherFiles(t *testing.T) {
+	faketime.Test(t, testAPurgeSparesWhatAWriterHasPlantedFromOtherFiles)
+}
+
+func testAPurgeSparesWhatAWriterHasPlantedFromOtherFiles(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	large := noiseText(1, 2<<20)
 	alice.apply(client.Mkdir("/private", none))
@@ -68,6 +73,10 @@ func TestAPurgeSparesWhatAWriterHasPlantedFromOtherFiles(t *testing.T) {
 }
 
 func TestAPurgeSparesWhatWasPlantedBeforeTheHorizon(t *testing.T) {
+	faketime.Test(t, testAPurgeSparesWhatWasPlantedBeforeTheHorizon)
+}
+
+func testAPurgeSparesWhatWasPlantedBeforeTheHorizon(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(alice.file("/snapped", "1"), alice.file("/lasting", "22"))
 	alice.plant("/leak", alice.stat("/snapped").Tree, 1)
@@ -80,6 +89,10 @@ func TestAPurgeSparesWhatWasPlantedBeforeTheHorizon(t *testing.T) {
 }
 
 func TestAPurgePassesOverWhatADirectoryHeldBeforeItWasProtected(t *testing.T) {
+	faketime.Test(t, testAPurgePassesOverWhatADirectoryHeldBeforeItWasProtected)
+}
+
+func testAPurgePassesOverWhatADirectoryHeldBeforeItWasProtected(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/p", none), alice.file("/p/f", "1"))
 	alice.keepSnapshot("old")

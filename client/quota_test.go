@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // uses checks that a quota has counted what is wanted, and that listing the tree gives the same.
@@ -42,6 +43,10 @@ func (u user) usageOf(subject string) (counted, listed client.Usage) {
 }
 
 func TestConcurrentWritersFillAQuotaExactly(t *testing.T) {
+	faketime.Test(t, testConcurrentWritersFillAQuotaExactly)
+}
+
+func testConcurrentWritersFillAQuotaExactly(t *testing.T) {
 	cluster, alice, bob := start(t, 3)
 	bob.apply(client.Mkdir("/q", none), bob.file("/q/old", "12345"))
 	bob.is(bob.SetQuotas(bob.ctx, client.Usage{Bytes: 1}, "/q"), client.ErrPermission)
@@ -78,6 +83,10 @@ func TestConcurrentWritersFillAQuotaExactly(t *testing.T) {
 }
 
 func TestAQuotaThatIsMadeUnderLoadCountsExactly(t *testing.T) {
+	faketime.Test(t, testAQuotaThatIsMadeUnderLoadCountsExactly)
+}
+
+func testAQuotaThatIsMadeUnderLoadCountsExactly(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	bob.apply(client.Mkdir("/q", none), client.Mkdir("/q/0", none), client.Mkdir("/out", none))
 	set := make(chan error, 1)
@@ -98,6 +107,10 @@ func TestAQuotaThatIsMadeUnderLoadCountsExactly(t *testing.T) {
 }
 
 func TestQuotasCountProtectedAndPrivateDirectories(t *testing.T) {
+	faketime.Test(t, testQuotasCountProtectedAndPrivateDirectories)
+}
+
+func testQuotasCountProtectedAndPrivateDirectories(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/q", none), client.Mkdir("/q/keys", none), client.Mkdir("/q/own", none))
 	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/q/keys", Writers: []string{"bob"}, Protected: true}))
@@ -125,6 +138,10 @@ func TestQuotasCountProtectedAndPrivateDirectories(t *testing.T) {
 }
 
 func TestAFileCannotClaimToBeSmallerThanItsBlocks(t *testing.T) {
+	faketime.Test(t, testAFileCannotClaimToBeSmallerThanItsBlocks)
+}
+
+func testAFileCannotClaimToBeSmallerThanItsBlocks(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/q", none))
 	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 1 << 30}, "/q", "bob"))
@@ -139,6 +156,10 @@ func TestAFileCannotClaimToBeSmallerThanItsBlocks(t *testing.T) {
 }
 
 func TestAJobsFilesCountAgainstItsTokensMaker(t *testing.T) {
+	faketime.Test(t, testAJobsFilesCountAgainstItsTokensMaker)
+}
+
+func testAJobsFilesCountAgainstItsTokensMaker(t *testing.T) {
 	_, alice, bob, token := startForJobs(t, 1)
 	job := bob.job(token)
 	job.apply(job.file("/build/out/early", "123"))
@@ -160,6 +181,10 @@ func TestAJobsFilesCountAgainstItsTokensMaker(t *testing.T) {
 }
 
 func TestUsageCountsMoreDirectoriesAndEntriesThanOneReadHolds(t *testing.T) {
+	faketime.Test(t, testUsageCountsMoreDirectoriesAndEntriesThanOneReadHolds)
+}
+
+func testUsageCountsMoreDirectoriesAndEntriesThanOneReadHolds(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	var changes []client.Change
 	for i := range 200 {

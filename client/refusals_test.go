@@ -12,10 +12,13 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
-func TestArgumentsThatAreRefused(t *testing.T) {
+func TestArgumentsThatAreRefused(t *testing.T) { faketime.Test(t, testArgumentsThatAreRefused) }
+
+func testArgumentsThatAreRefused(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	ctx := alice.ctx
 	alice.apply(client.Mkdir("/d", none), alice.file("/f", "text"))
@@ -49,6 +52,10 @@ func TestArgumentsThatAreRefused(t *testing.T) {
 
 // A mount asks these before it tells a program that a change has been made.
 func TestMayWriteAndPermitsFollowTheRules(t *testing.T) {
+	faketime.Test(t, testMayWriteAndPermitsFollowTheRules)
+}
+
+func testMayWriteAndPermitsFollowTheRules(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/hers", none), client.Mkdir("/both", none), client.Mkdir("/free", none))
 	alice.ok(alice.rule("/hers", nil, who("alice"), false))
@@ -66,6 +73,10 @@ func TestMayWriteAndPermitsFollowTheRules(t *testing.T) {
 }
 
 func TestANewFileIsPrivateAnywhereBelowAPrivateZone(t *testing.T) {
+	faketime.Test(t, testANewFileIsPrivateAnywhereBelowAPrivateZone)
+}
+
+func testANewFileIsPrivateAnywhereBelowAPrivateZone(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/private", none))
 	alice.ok(alice.rule("/private", who("alice"), who("alice"), false))
@@ -83,6 +94,10 @@ func TestANewFileIsPrivateAnywhereBelowAPrivateZone(t *testing.T) {
 
 // Its lease would otherwise let the former reader go on reading from its cache.
 func TestRemovingAReaderOutlastsItsLease(t *testing.T) {
+	faketime.Test(t, testRemovingAReaderOutlastsItsLease)
+}
+
+func testRemovingAReaderOutlastsItsLease(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/zone", none))
 	alice.ok(alice.rule("/zone", who("alice", "bob"), who("alice", "bob"), false))
@@ -97,6 +112,10 @@ func TestRemovingAReaderOutlastsItsLease(t *testing.T) {
 }
 
 func TestNoLeaseIsTakenWhereTheSettingsForbidIt(t *testing.T) {
+	faketime.Test(t, testNoLeaseIsTakenWhereTheSettingsForbidIt)
+}
+
+func testNoLeaseIsTakenWhereTheSettingsForbidIt(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/d", none))
 	for _, o := range []client.Options{{NoLeases: true}, {NoVouches: true}} {
@@ -111,6 +130,10 @@ func TestNoLeaseIsTakenWhereTheSettingsForbidIt(t *testing.T) {
 }
 
 func TestAChangeUnderNoLeaseIsRefused(t *testing.T) {
+	faketime.Test(t, testAChangeUnderNoLeaseIsRefused)
+}
+
+func testAChangeUnderNoLeaseIsRefused(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/d", none))
 	owned := alice.own("/d")
@@ -133,7 +156,9 @@ func (u user) holding(path string) *client.Lock {
 	return l
 }
 
-func TestALostLockCannotBeTakenAgain(t *testing.T) {
+func TestALostLockCannotBeTakenAgain(t *testing.T) { faketime.Test(t, testALostLockCannotBeTakenAgain) }
+
+func testALostLockCannotBeTakenAgain(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(alice.file("/f", "x"))
 	if alice.lockOf("/f").Held() {
@@ -152,7 +177,9 @@ func TestALostLockCannotBeTakenAgain(t *testing.T) {
 	alice.is(l.TryLock(alice.ctx, exclusive), client.ErrLockLost)
 }
 
-func TestDiffShowsEveryAttribute(t *testing.T) {
+func TestDiffShowsEveryAttribute(t *testing.T) { faketime.Test(t, testDiffShowsEveryAttribute) }
+
+func testDiffShowsEveryAttribute(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	noon := client.Attr{ModTime: new(time.Unix(1_800_000_000, 0))}
 	content := func(path, text string) *client.Content {
@@ -174,6 +201,10 @@ func TestDiffShowsEveryAttribute(t *testing.T) {
 }
 
 func TestALockIsNotConfirmedWhileItsRenewalIsOverdue(t *testing.T) {
+	faketime.Test(t, testALockIsNotConfirmedWhileItsRenewalIsOverdue)
+}
+
+func testALockIsNotConfirmedWhileItsRenewalIsOverdue(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	alice.apply(alice.file("/f", "x"))
 	bob, line := onCable(t, cluster, "bob")
@@ -185,6 +216,10 @@ func TestALockIsNotConfirmedWhileItsRenewalIsOverdue(t *testing.T) {
 }
 
 func TestASnapshotShowsOnlyTheTreeThatWasSigned(t *testing.T) {
+	faketime.Test(t, testASnapshotShowsOnlyTheTreeThatWasSigned)
+}
+
+func testASnapshotShowsOnlyTheTreeThatWasSigned(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.ok(alice.EditPolicy(alice.ctx, func(p *state.Policy) {
 		p.Snapshots = append(p.Snapshots, format.Snapshot{Name: "other", Size: 1, Tree: format.Hash{1}})
@@ -194,6 +229,10 @@ func TestASnapshotShowsOnlyTheTreeThatWasSigned(t *testing.T) {
 }
 
 func TestARuleThatIsSetAgainGainsReadersAndProtection(t *testing.T) {
+	faketime.Test(t, testARuleThatIsSetAgainGainsReadersAndProtection)
+}
+
+func testARuleThatIsSetAgainGainsReadersAndProtection(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none))
 	for _, rule := range []client.Rule{
@@ -210,6 +249,10 @@ func TestARuleThatIsSetAgainGainsReadersAndProtection(t *testing.T) {
 }
 
 func TestLeavingOneGroupKeepsTheOthers(t *testing.T) {
+	faketime.Test(t, testLeavingOneGroupKeepsTheOthers)
+}
+
+func testLeavingOneGroupKeepsTheOthers(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	for _, group := range []string{"one", "two", "two"} {
 		alice.ok(alice.AddToGroup(alice.ctx, group, "bob"))

@@ -5,12 +5,17 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 // An update that names a protected directory is rehearsed first. The rehearsal
 // may take its place only if the update would write nothing anywhere.
 func TestARehearsalNeverStandsForAnUpdateThatWrites(t *testing.T) {
+	faketime.Test(t, testARehearsalNeverStandsForAnUpdateThatWrites)
+}
+
+func testARehearsalNeverStandsForAnUpdateThatWrites(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	ctx := alice.ctx
 	for _, dir := range []string{"/keys", "/certs"} {

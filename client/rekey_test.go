@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/keyfile"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -120,6 +121,10 @@ func unusedDevice(id int, owner format.UserID, name string) format.Device {
 }
 
 func TestAnUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
+	faketime.Test(t, testAnUnusableWrapKeyBlocksNoRevocation)
+}
+
+func testAnUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
 	s := stealKey(t)
 	planted := unusedDevice(len(s.policy.Devices), 2, "planted")
 	planted.WrapKey = [32]byte{}
@@ -130,6 +135,10 @@ func TestAnUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
 
 // Without a charter a thief can plant one that is owed an escrow. It must not block the first root keys either.
 func TestAnAdministratorsUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
+	faketime.Test(t, testAnAdministratorsUnusableWrapKeyBlocksNoRevocation)
+}
+
+func testAnAdministratorsUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
 	s := stealKeyWithoutCharter(t)
 	planted := unusedDevice(len(s.policy.Devices), 0, "planted")
 	planted.WrapKey = [32]byte{}
@@ -140,6 +149,10 @@ func TestAnAdministratorsUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
 }
 
 func TestARevocationPassesOverAKeyThatNobodyWasGranted(t *testing.T) {
+	faketime.Test(t, testARevocationPassesOverAKeyThatNobodyWasGranted)
+}
+
+func testARevocationPassesOverAKeyThatNobodyWasGranted(t *testing.T) {
 	s := stealKey(t)
 	s.plant(privateZone, []secret.Secret{s.stolen.Newest().Secret()})
 	s.plant(0, nil)
@@ -149,6 +162,10 @@ func TestARevocationPassesOverAKeyThatNobodyWasGranted(t *testing.T) {
 }
 
 func TestARevocationPassesOverAZoneWhoseKeyNobodyWasGranted(t *testing.T) {
+	faketime.Test(t, testARevocationPassesOverAZoneWhoseKeyNobodyWasGranted)
+}
+
+func testARevocationPassesOverAZoneWhoseKeyNobodyWasGranted(t *testing.T) {
 	s := stealKey(t)
 	s.thief.apply(client.Mkdir("/dead", none))
 	everyone := format.UserSet{Everyone: true}
@@ -164,7 +181,7 @@ func TestARevocationPassesOverAZoneWhoseKeyNobodyWasGranted(t *testing.T) {
 func TestARevocationMendsABrokenChainOfKeys(t *testing.T) {
 	t.Parallel()
 	for _, holds := range []string{"nothing", "junk", "only the first"} {
-		t.Run(holds, func(t *testing.T) {
+		faketime.Run(t, holds, func(t *testing.T) {
 			s := stealKey(t)
 			alice := s.alice
 			alice.ok(alice.SetAdmin(alice.ctx, "carol", true))
@@ -184,6 +201,10 @@ func TestARevocationMendsABrokenChainOfKeys(t *testing.T) {
 
 // One key holds at most seven others.
 func TestARevocationMendsAChainThatIsBrokenInManyPlaces(t *testing.T) {
+	faketime.Test(t, testARevocationMendsAChainThatIsBrokenInManyPlaces)
+}
+
+func testARevocationMendsAChainThatIsBrokenInManyPlaces(t *testing.T) {
 	s := stealKey(t)
 	alice := s.alice
 	const breaks = 2 * secret.MaxEarlier
@@ -201,6 +222,10 @@ func TestARevocationMendsAChainThatIsBrokenInManyPlaces(t *testing.T) {
 // Under a key that claims to be a zone's first, the zone would look empty, and what
 // was saved there would be lost once the chain is mended.
 func TestAKeyThatPosesAsTheFirstHidesNothing(t *testing.T) {
+	faketime.Test(t, testAKeyThatPosesAsTheFirstHidesNothing)
+}
+
+func testAKeyThatPosesAsTheFirstHidesNothing(t *testing.T) {
 	s := stealKey(t)
 	s.plant(privateZone, nil, 0)
 	s.alice = forgetKeys(t, s.Cluster, "alice")
@@ -209,7 +234,9 @@ func TestAKeyThatPosesAsTheFirstHidesNothing(t *testing.T) {
 	s.checkShutOut()
 }
 
-func TestAThiefCannotSpoilGrants(t *testing.T) {
+func TestAThiefCannotSpoilGrants(t *testing.T) { faketime.Test(t, testAThiefCannotSpoilGrants) }
+
+func testAThiefCannotSpoilGrants(t *testing.T) {
 	s := stealKey(t)
 	var junk []format.Grant
 	for id := range format.KeyID(3 * len(s.policy.Keys)) { // future keys too
@@ -226,6 +253,10 @@ func TestAThiefCannotSpoilGrants(t *testing.T) {
 
 // Servers that withhold an administrator's grant must not make her pass over a true key.
 func TestAnAdministratorGetsNewKeysFromTheAmendmentItself(t *testing.T) {
+	faketime.Test(t, testAnAdministratorGetsNewKeysFromTheAmendmentItself)
+}
+
+func testAnAdministratorGetsNewKeysFromTheAmendmentItself(t *testing.T) {
 	s := stealKey(t)
 	bob := s.thief
 	bob.ok(bob.ReplaceKeysWithoutGrantsFor(bob.ctx, 0))
@@ -236,6 +267,10 @@ func TestAnAdministratorGetsNewKeysFromTheAmendmentItself(t *testing.T) {
 }
 
 func TestARevocationWhoseGrantsExceedOneRequest(t *testing.T) {
+	faketime.Test(t, testARevocationWhoseGrantsExceedOneRequest)
+}
+
+func testARevocationWhoseGrantsExceedOneRequest(t *testing.T) {
 	s := stealKey(t)
 	s.alice.LimitGrants(1)
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
@@ -246,6 +281,10 @@ func TestARevocationWhoseGrantsExceedOneRequest(t *testing.T) {
 }
 
 func TestDemotingAnAdministratorWhoSteppedDownReplacesEveryKey(t *testing.T) {
+	faketime.Test(t, testDemotingAnAdministratorWhoSteppedDownReplacesEveryKey)
+}
+
+func testDemotingAnAdministratorWhoSteppedDownReplacesEveryKey(t *testing.T) {
 	s := stealKey(t)
 	owner := s.policy.Users[1]
 	owner.Admin = false
@@ -256,6 +295,10 @@ func TestDemotingAnAdministratorWhoSteppedDownReplacesEveryKey(t *testing.T) {
 
 // The thief revokes another device of his, which has never amended anything, and replaces no key.
 func TestRevokingADeviceAgainReplacesEveryKey(t *testing.T) {
+	faketime.Test(t, testRevokingADeviceAgainReplacesEveryKey)
+}
+
+func testRevokingADeviceAgainReplacesEveryKey(t *testing.T) {
 	s := stealKey(t)
 	second := unusedDevice(len(s.policy.Devices), 1, "second")
 	second.Revoked = true
@@ -267,7 +310,7 @@ func TestRevokingADeviceAgainReplacesEveryKey(t *testing.T) {
 func TestAnAdministratorsNewDeviceReadsThePastOfARetiredZone(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"enrolled", "promoted"} {
-		t.Run(how, func(t *testing.T) {
+		faketime.Run(t, how, func(t *testing.T) {
 			cluster, alice, heir := start(t, 1)
 			alice.apply(client.Mkdir("/keys", none))
 			alice.ok(alice.rule("/keys", who("alice"), who("alice"), false))
@@ -295,7 +338,9 @@ func TestAnAdministratorsNewDeviceReadsThePastOfARetiredZone(t *testing.T) {
 }
 
 // Under another name a thief would escape his revocation, and with another device's wrap key outlive it.
-func TestNoAmendmentChangesWhoIsWho(t *testing.T) {
+func TestNoAmendmentChangesWhoIsWho(t *testing.T) { faketime.Test(t, testNoAmendmentChangesWhoIsWho) }
+
+func testNoAmendmentChangesWhoIsWho(t *testing.T) {
 	s := stealKey(t)
 	s.alice.ok(s.alice.AddToGroup(s.alice.ctx, "release"))
 	renamedDevice := s.policy.Devices[1]
@@ -351,6 +396,10 @@ func TestNoSaveLeavesUnderTheOldKeysOnceAccessHasBeenTakenAway(t *testing.T) {
 
 // A link whose hash is the anchor needs no signature, so the servers could show it after his revocation.
 func TestARevocationClearsAnAnchorThatAThiefPlanted(t *testing.T) {
+	faketime.Test(t, testARevocationClearsAnAnchorThatAThiefPlanted)
+}
+
+func testARevocationClearsAnAnchorThatAThiefPlanted(t *testing.T) {
 	s := stealKey(t)
 	alice := s.alice
 	alice.apply(client.Mkdir("/release", none))

@@ -6,13 +6,18 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 // A count takes minutes in a large cluster, and holds only while the node drains.
 func TestANodeThatIsUndrainedDuringItsCountIsNotRemoved(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeThatIsUndrainedDuringItsCountIsNotRemoved)
+}
+
+func testANodeThatIsUndrainedDuringItsCountIsNotRemoved(t *testing.T) {
+	faketime.Parallel(t)
 	alice := inproc.Start(t, 4, "alice").Client("alice")
 	err := alice.RemoveNode(t.Context(), client.Removal{Node: 3, Counted: func(count *client.BlockCount) {
 		if err := alice.SetNodeState(t.Context(), 3, client.Active); err != nil {
@@ -25,7 +30,11 @@ func TestANodeThatIsUndrainedDuringItsCountIsNotRemoved(t *testing.T) {
 }
 
 func TestNodesSayThatTheyAreRefilledAndWhomTheyHaveMadeUpFor(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNodesSayThatTheyAreRefilledAndWhomTheyHaveMadeUpFor)
+}
+
+func testNodesSayThatTheyAreRefilledAndWhomTheyHaveMadeUpFor(t *testing.T) {
+	faketime.Parallel(t)
 	alice := inproc.Start(t, 4, "alice").Client("alice")
 	if n := alice.Nodes(t.Context())[0]; len(n.MadeUpFor) > 0 {
 		t.Errorf("nothing drains, and %v are made up for", n.MadeUpFor)

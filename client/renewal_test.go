@@ -8,10 +8,13 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // Nodes decline a lease where another user keeps writing, and with it the whole renewal.
 func TestDeclinedLeasesCostNoLock(t *testing.T) {
+	skip.Slow(t)
 	_, alice, bob := startAlone(t, 1)
 	alice.apply(alice.file("/f", "1"), client.Mkdir("/d", none))
 	alice.ok(alice.lockOf("/f").TryLock(alice.ctx, exclusive))
@@ -36,6 +39,10 @@ func TestDeclinedLeasesCostNoLock(t *testing.T) {
 
 // The owner takes longer than a term to save what it had deferred, so the writer breaks the lease.
 func TestASlowReleaseOfARecalledLeaseCostsNoLock(t *testing.T) {
+	faketime.Test(t, testASlowReleaseOfARecalledLeaseCostsNoLock)
+}
+
+func testASlowReleaseOfARecalledLeaseCostsNoLock(t *testing.T) {
 	_, alice, bob := startAlone(t, 1)
 	alice.apply(alice.file("/f", "1"), client.Mkdir("/d", none))
 	alice.ok(alice.lockOf("/f").TryLock(alice.ctx, exclusive))
@@ -51,7 +58,9 @@ func TestASlowReleaseOfARecalledLeaseCostsNoLock(t *testing.T) {
 }
 
 // The large update earns a pause of more than a term, during which the lease is recalled.
-func TestAPauseAndARecallCostNoLock(t *testing.T) {
+func TestAPauseAndARecallCostNoLock(t *testing.T) { faketime.Test(t, testAPauseAndARecallCostNoLock) }
+
+func testAPauseAndARecallCostNoLock(t *testing.T) {
 	c, alice, bob := startAlone(t, 1)
 	alice.apply(alice.file("/f", "1"), client.Mkdir("/d", none), client.Mkdir("/e", none))
 	alice.ok(alice.lockOf("/f").TryLock(alice.ctx, exclusive))

@@ -6,10 +6,15 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // Nothing shows any longer that f and g were names of other files too, which were to keep what Dave wrote.
 func TestSavingAgainKeepsWritesThroughLinksOnceTheChosenHeadHasExpired(t *testing.T) {
+	faketime.Test(t, testSavingAgainKeepsWritesThroughLinksOnceTheChosenHeadHasExpired)
+}
+
+func testSavingAgainKeepsWritesThroughLinksOnceTheChosenHeadHasExpired(t *testing.T) {
 	th := cutOffCase{
 		common:  "write keep 0; ln keep f; write too 0; ln too g",
 		daveCut: "create new dave; rm new; write g dave; create other 1; mv other g; write f dave; rm f",

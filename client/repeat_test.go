@@ -15,7 +15,9 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // perform saves each of some steps, such as "write f text; mv f g", in /docs.
@@ -149,6 +151,7 @@ func (c cutOffCase) split(t *testing.T) *theft {
 }
 
 func TestSavingAgainLosesNobodysWork(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]cutOffCase{
 		"names that others have taken": {
@@ -369,6 +372,10 @@ func (c cutOffCase) check(t *testing.T) {
 
 // By then the name holds a later file, so the removal must stay undone.
 func TestSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval(t *testing.T) {
+	faketime.Test(t, testSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval)
+}
+
+func testSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval(t *testing.T) {
 	dave := cutOffCase{common: "write keep 0; ln keep f", daveCut: "write f dave; rm f; write f two", since: "rm f"}.recovered(t)
 	for range 2 {
 		if left, got := dave.saveAgain(), dave.contents("/docs"); got != "f.cut-off=dave f=two keep=0" || left != 1 {
@@ -381,7 +388,7 @@ func TestSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval(t *test
 func TestSavingAgainASecondTimeKeepsAWriteThatMissedItsOtherNames(t *testing.T) {
 	t.Parallel()
 	for _, naming := range []string{"ln keep g", "mv f g"} {
-		t.Run(naming, func(t *testing.T) {
+		faketime.Run(t, naming, func(t *testing.T) {
 			th := cutOffCase{
 				common: "mkdir d; write keep 0; ln keep f", daveCut: "write d/f 1; " + naming + "; write g dave; rm g", since: "lock d",
 			}.split(t)
@@ -395,6 +402,10 @@ func TestSavingAgainASecondTimeKeepsAWriteThatMissedItsOtherNames(t *testing.T) 
 }
 
 func TestSavingAgainASecondTimeStillLeavesARemovalWhoseDirectoryHasMoved(t *testing.T) {
+	faketime.Test(t, testSavingAgainASecondTimeStillLeavesARemovalWhoseDirectoryHasMoved)
+}
+
+func testSavingAgainASecondTimeStillLeavesARemovalWhoseDirectoryHasMoved(t *testing.T) {
 	dave := cutOffCase{common: "mkdir p; mkdir p/d; write p/d/f 0", daveCut: "rm-r p/d; mv p q; mv q r"}.recovered(t)
 	for range 2 {
 		if left, got := dave.saveAgain(), dave.contents("/docs"); got != "r/ r/d/ r/d/f=0" || left != 1 {
@@ -414,7 +425,7 @@ func TestSavingAgainShowsNothingPrivateOnceItsRuleIsRemoved(t *testing.T) {
 		{daveCut: "write p/f secret", want: "p/ p/f=secret"},
 		{common: "mkdir p/secret", daveCut: "write p/secret/f 1", since: "rm p/secret", want: "p/ p/secret/ p/secret/f=1"},
 	} {
-		t.Run(c.daveCut, func(t *testing.T) {
+		faketime.Run(t, c.daveCut, func(t *testing.T) {
 			th := newTheft(t)
 			alice := th.alice
 			private := client.Rule{Path: "/docs/p", Writers: who("alice", "dave"), Readers: who("alice", "dave")}
@@ -440,19 +451,32 @@ func TestSavingAgainShowsNothingPrivateOnceItsRuleIsRemoved(t *testing.T) {
 
 // Dave last saw g with his text. Nothing tells him that f had that other name.
 func TestSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide(t *testing.T) {
+	faketime.Test(t, testSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide)
+}
+
+func testSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide(t *testing.T) {
 	cutOffCase{common: "write f 0", aliceCut: "ln f g", daveCut: "write f dave; rm f"}.mustKeep(t, "dave")
 }
 
 // Dave last saw keep with its old text. Nothing tells him that his f was a new file.
 func TestSavingAgainKeepsAFileWhoseLinkAColleagueRemovedOnTheCutOffSide(t *testing.T) {
+	faketime.Test(t, testSavingAgainKeepsAFileWhoseLinkAColleagueRemovedOnTheCutOffSide)
+}
+
+func testSavingAgainKeepsAFileWhoseLinkAColleagueRemovedOnTheCutOffSide(t *testing.T) {
 	cutOffCase{common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f dave"}.mustKeep(t, "0")
 }
 
 func TestSavingAgainKeepsAWriteThroughAColleaguesLinkThatAnOlderForkguardRecorded(t *testing.T) {
+	faketime.Test(t, testSavingAgainKeepsAWriteThroughAColleaguesLinkThatAnOlderForkguardRecorded)
+}
+
+func testSavingAgainKeepsAWriteThroughAColleaguesLinkThatAnOlderForkguardRecorded(t *testing.T) {
 	cutOffCase{common: "write f 0", aliceCut: "ln f g", daveCut: "write f dave; rm f; older-record"}.mustKeep(t, "dave")
 }
 
 func TestSavingAgainKeepsASaveThatACopyOfTheHomeMovedBeforeTheNext(t *testing.T) {
+	skip.Slow(t)
 	th := newTheft(t)
 	as(t, th.Cluster, "dave").perform("mkdir d")
 	copyHome(t, th.Cluster, "dave", "copy")
@@ -472,6 +496,10 @@ func TestSavingAgainKeepsASaveThatACopyOfTheHomeMovedBeforeTheNext(t *testing.T)
 
 // By the clocks, Dave's symlink is older than Alice's link.
 func TestSavingAgainKeepsWhatAColleagueLinkedWhateverTheClocksSay(t *testing.T) {
+	faketime.Test(t, testSavingAgainKeepsWhatAColleagueLinkedWhateverTheClocksSay)
+}
+
+func testSavingAgainKeepsWhatAColleagueLinkedWhateverTheClocksSay(t *testing.T) {
 	th := newTheft(t)
 	th.alice.perform("write f 0")
 	th.rollBack(func() {
@@ -491,6 +519,7 @@ func TestSavingAgainKeepsWhatAColleagueLinkedWhateverTheClocksSay(t *testing.T) 
 
 // Each of Dave's steps is a run of its own, as commands are, and only a read sees Alice's.
 func TestSavingAgainKeepsASaveThatAColleagueMovedBeforeTheNext(t *testing.T) {
+	skip.Slow(t)
 	th := newTheft(t)
 	th.rollBack(func() {
 		run := func(work func(user)) {
@@ -521,6 +550,10 @@ func (c cutOffCase) mustKeep(t *testing.T, text string) {
 
 // The changes of one update have one time, as do those of one millisecond.
 func TestSavingAgainDoesNotTakeOneChangeForAnotherOfTheSameTime(t *testing.T) {
+	faketime.Test(t, testSavingAgainDoesNotTakeOneChangeForAnotherOfTheSameTime)
+}
+
+func testSavingAgainDoesNotTakeOneChangeForAnotherOfTheSameTime(t *testing.T) {
 	th := newTheft(t)
 	th.alice.perform("mkdir d")
 	th.rollBack(func() {
@@ -541,6 +574,10 @@ func TestSavingAgainDoesNotTakeOneChangeForAnotherOfTheSameTime(t *testing.T) {
 }
 
 func TestSavingAgainStopsWhenItIsInterruptedAndForgetsNothing(t *testing.T) {
+	faketime.Test(t, testSavingAgainStopsWhenItIsInterruptedAndForgetsNothing)
+}
+
+func testSavingAgainStopsWhenItIsInterruptedAndForgetsNothing(t *testing.T) {
 	dave := cutOffCase{daveCut: "write a 1; write b 2; write c 3"}.recovered(t)
 	ctx, interrupt := context.WithCancel(dave.ctx)
 	defer interrupt()
@@ -574,7 +611,7 @@ func TestSavingAgainGoesOnWhereverItWasStopped(t *testing.T) {
 	}
 	const want = "end=1 index=new taken=alice twin=new www/ www/f=2"
 	for name, killed := range map[string]bool{"after each change": false, "in each change": true} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			dave := history.recovered(t)
 			for stopAt := 1; stopAt < 12; stopAt++ {
 				ctx, interrupt := context.WithCancel(dave.ctx)
@@ -595,7 +632,7 @@ func TestSavingAgainGoesOnWhereverItWasStopped(t *testing.T) {
 			}
 		})
 	}
-	t.Run("at any moment", func(t *testing.T) { // also with an update on its way
+	faketime.Run(t, "at any moment", func(t *testing.T) { // also with an update on its way
 		dave := history.recovered(t)
 		for patience := 100 * time.Microsecond; len(fixture.Must(dave.CutOff())) > 0 && patience < 10*time.Second; patience += patience / 20 {
 			ctx, cancel := context.WithTimeout(dave.ctx, patience)
@@ -628,7 +665,7 @@ func TestSavingAgainDestroysNothingAfterAGapInTheRecord(t *testing.T) {
 			return user{fixture.Must(client.Open(dave.ctx, client.Options{Home: th.Home("dave")})), th.t, dave.ctx}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			th := newTheft(t)
 			th.alice.perform("write removed report; write replaced report; write pad 0")
 			var dave user
@@ -659,6 +696,10 @@ func (th *theft) rollBackBefore(work func()) {
 }
 
 func TestSavingAgainRemovesNoVersionThatAnEarlierRecoveryHadCutOff(t *testing.T) {
+	faketime.Test(t, testSavingAgainRemovesNoVersionThatAnEarlierRecoveryHadCutOff)
+}
+
+func testSavingAgainRemovesNoVersionThatAnEarlierRecoveryHadCutOff(t *testing.T) {
 	th := newTheft(t)
 	dave := as(t, th.Cluster, "dave")
 	dave.perform("write f monday")
@@ -675,6 +716,10 @@ func TestSavingAgainRemovesNoVersionThatAnEarlierRecoveryHadCutOff(t *testing.T)
 
 // The head that is chosen no longer shows that d/f was a link.
 func TestSavingAgainKeepsAWriteThroughALinkThatTheOtherSideRemoved(t *testing.T) {
+	faketime.Test(t, testSavingAgainKeepsAWriteThroughALinkThatTheOtherSideRemoved)
+}
+
+func testSavingAgainKeepsAWriteThroughALinkThatTheOtherSideRemoved(t *testing.T) {
 	th := newTheft(t)
 	th.alice.perform("write keep 0; mkdir d; ln keep d/f")
 	dave := as(t, th.Cluster, "dave")
@@ -690,6 +735,10 @@ func TestSavingAgainKeepsAWriteThroughALinkThatTheOtherSideRemoved(t *testing.T)
 
 // Only the head from before the first restore shows that f was a link.
 func TestSavingAgainAfterTwoRestoresKeepsAWriteThroughALinkThatWasRemovedInBetween(t *testing.T) {
+	faketime.Test(t, testSavingAgainAfterTwoRestoresKeepsAWriteThroughALinkThatWasRemovedInBetween)
+}
+
+func testSavingAgainAfterTwoRestoresKeepsAWriteThroughALinkThatWasRemovedInBetween(t *testing.T) {
 	th := cutOffCase{common: "write keep 0; ln keep f", daveCut: "write f dave; rm f", since: "rm f"}.split(t)
 	dave := th.dave
 	th.rollBackBefore(func() {
@@ -705,6 +754,7 @@ func TestSavingAgainAfterTwoRestoresKeepsAWriteThroughALinkThatWasRemovedInBetwe
 
 // Dave's first steps are cut off, and he recovers. Alice and he go on, and his further steps are cut off too.
 func TestSavingAgainAfterTwoRestoresReplacesOnlyWhatAllHistoriesHad(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ first, alice, second, want string }{
 		"nobody has worked":       {first: "write f dave; rm g", want: "f=dave"},
@@ -732,6 +782,7 @@ func TestSavingAgainAfterTwoRestoresReplacesOnlyWhatAllHistoriesHad(t *testing.T
 
 // Carol's two copies use the same counters, so Dave's vector seems to count her file on the other side.
 func TestSavingAgainKeepsWhatACopyOfAHomeSavedOnTheOtherSide(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for steps, want := range map[string]string{
 		"write d/f dave":             "d/ d/f.cut-off=carol d/f=dave d/g=old pad=0",
@@ -770,6 +821,10 @@ func TestSavingAgainKeepsWhatACopyOfAHomeSavedOnTheOtherSide(t *testing.T) {
 }
 
 func TestSavingAgainReportsProgressWhileItLooksThroughADirectory(t *testing.T) {
+	faketime.Test(t, testSavingAgainReportsProgressWhileItLooksThroughADirectory)
+}
+
+func testSavingAgainReportsProgressWhileItLooksThroughADirectory(t *testing.T) {
 	dave := cutOffCase{common: "mkdir d; mkdir d/a; mkdir d/b", daveCut: "mv d e"}.recovered(t)
 	directories := 0
 	dave.ok(dave.SaveAgainWithProgress(dave.ctx, func(client.CutOff, string, error) {}, func() { directories++ }))

@@ -4,10 +4,15 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 func TestNewKeysReachEveryZoneAndTheTokensThatStillWork(t *testing.T) {
+	faketime.Test(t, testNewKeysReachEveryZoneAndTheTokensThatStillWork)
+}
+
+func testNewKeysReachEveryZoneAndTheTokensThatStillWork(t *testing.T) {
 	_, alice, bob, _ := startForJobs(t, 1)
 	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/build/out", Readers: []string{"bob"}, Writers: []string{"bob"}}))
 	token := bob.token(client.TokenSpec{})

@@ -20,9 +20,11 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 const reportService = "forkguard1/reports"
@@ -56,7 +58,7 @@ func (w *watchedTeam) open(name string, node *atomic.Pointer[string]) user {
 			if addr == "" {
 				return nil, errors.New("cut off")
 			}
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return dial.TCP(ctx, addr)
 		}
 	}
 	ctx, cancel := context.WithTimeout(w.t.Context(), 2*time.Minute)
@@ -80,7 +82,7 @@ func (w *watchedTeam) saveUnreported(name, node string, saves int) {
 		if addr != w.nodeAddr {
 			return nil, errors.New("out of reach")
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", node)
+		return dial.TCP(ctx, node)
 	}
 	c, err := client.Open(w.t.Context(), client.Options{Home: w.Home(name), Dial: onlyNode})
 	u := user{c, w.t, w.t.Context()}
@@ -288,6 +290,10 @@ func TestAnHonestListenerFindsADeviceConsistent(t *testing.T) {
 }
 
 func TestAHostileListenerChangesNothing(t *testing.T) {
+	faketime.Test(t, testAHostileListenerChangesNothing)
+}
+
+func testAHostileListenerChangesNothing(t *testing.T) {
 	w := newWatchedTeam(t)
 	w.saveUnreported("bob", w.nodeAddr, 1)
 	w.saveUnreported("carol", w.nodeAddr, 5)
@@ -331,6 +337,10 @@ func TestAHostileListenerChangesNothing(t *testing.T) {
 }
 
 func TestOnlyAnAdministratorNamesListeners(t *testing.T) {
+	faketime.Test(t, testOnlyAnAdministratorNamesListeners)
+}
+
+func testOnlyAnAdministratorNamesListeners(t *testing.T) {
 	w := newWatchedTeam(t)
 	defer w.listener.Close()
 	alice, bob, addr := w.open("alice", nodeAt(w.nodeAddr)), w.open("bob", nodeAt(w.nodeAddr)), w.listener.Addr().String()
@@ -356,6 +366,10 @@ func TestOnlyAnAdministratorNamesListeners(t *testing.T) {
 }
 
 func TestAResumeKeepsTheListenersAndNoneOfAThiefs(t *testing.T) {
+	faketime.Test(t, testAResumeKeepsTheListenersAndNoneOfAThiefs)
+}
+
+func testAResumeKeepsTheListenersAndNoneOfAThiefs(t *testing.T) {
 	th := newTheft(t)
 	l := must(loopback.Listen())
 	defer l.Close()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func (u user) makeScratch(dir string) {
@@ -25,6 +26,10 @@ func (u user) fillPastABatch(dir string, size int) {
 }
 
 func TestRestoreKeepsScratchFilesWithTheirDirectories(t *testing.T) {
+	faketime.Test(t, testRestoreKeepsScratchFilesWithTheirDirectories)
+}
+
+func testRestoreKeepsScratchFilesWithTheirDirectories(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/tmp", none), alice.file("/tmp/f", "old"))
 	first := alice.stat("/tmp/f")
@@ -42,6 +47,10 @@ func TestRestoreKeepsScratchFilesWithTheirDirectories(t *testing.T) {
 }
 
 func TestRestoreKeepsAScratchFileThatIsWrittenMeanwhile(t *testing.T) {
+	faketime.Test(t, testRestoreKeepsAScratchFileThatIsWrittenMeanwhile)
+}
+
+func testRestoreKeepsAScratchFileThatIsWrittenMeanwhile(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.fillPastABatch("/a", 1)
 	alice.apply(client.Mkdir("/tmp", none), alice.file("/tmp/changed", "old"), alice.file("/tmp/removed", "old"))
@@ -64,7 +73,7 @@ func TestRestoreKeepsAScratchFileThatIsWrittenMeanwhile(t *testing.T) {
 
 func TestRestoreMakesRoomOnlyIfItsResultFits(t *testing.T) {
 	for _, subject := range []string{"/p", "alice"} {
-		t.Run(subject, func(t *testing.T) {
+		faketime.Run(t, subject, func(t *testing.T) {
 			_, alice, _ := start(t, 1)
 			alice.apply(client.Mkdir("/p", none))
 			alice.fillPastABatch("/p/b", 100)
@@ -88,6 +97,10 @@ func TestRestoreMakesRoomOnlyIfItsResultFits(t *testing.T) {
 }
 
 func TestRestoreRemovesNothingWhereTheQuotaIsPassedAlready(t *testing.T) {
+	faketime.Test(t, testRestoreRemovesNothingWhereTheQuotaIsPassedAlready)
+}
+
+func testRestoreRemovesNothingWhereTheQuotaIsPassedAlready(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.fillPastABatch("/a", 10)
 	old := alice.keepSnapshot("old")
@@ -109,7 +122,7 @@ func TestRestoreUndoesMovesOverAQuota(t *testing.T) {
 		"into a new directory":       {client.Mkdir("/p/b", none), client.Rename("/p/a", "/p/b/a")},
 		"each file":                  each,
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			_, alice, _ := start(t, 1)
 			alice.apply(client.Mkdir("/p", none))
 			alice.fillPastABatch("/p/a", 10)
@@ -126,7 +139,7 @@ func TestRestoreUndoesMovesOverAQuota(t *testing.T) {
 
 func TestRestoreGoesOnPastADirectoryThatItCannotWrite(t *testing.T) {
 	for _, why := range []error{client.ErrPermission, client.ErrOverQuota} {
-		t.Run(why.Error(), func(t *testing.T) {
+		faketime.Run(t, why.Error(), func(t *testing.T) {
 			_, alice, bob := start(t, 1)
 			alice.apply(client.Mkdir("/hers", none), alice.file("/hers/f", "old"), alice.file("/hers/moved", "only copy"), alice.file("/main.go", "code"))
 			old := must(bob.View(bob.ctx))
@@ -145,6 +158,10 @@ func TestRestoreGoesOnPastADirectoryThatItCannotWrite(t *testing.T) {
 }
 
 func TestRestoreGoesOnPastADirectoryThatItCannotRemove(t *testing.T) {
+	faketime.Test(t, testRestoreGoesOnPastADirectoryThatItCannotRemove)
+}
+
+func testRestoreGoesOnPastADirectoryThatItCannotRemove(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(alice.file("/main.go", "code"))
 	old := alice.keepSnapshot("old")
@@ -157,6 +174,10 @@ func TestRestoreGoesOnPastADirectoryThatItCannotRemove(t *testing.T) {
 }
 
 func TestRestoreKeepsAMovedFileWhoseOldVersionIsPurged(t *testing.T) {
+	faketime.Test(t, testRestoreKeepsAMovedFileWhoseOldVersionIsPurged)
+}
+
+func testRestoreKeepsAMovedFileWhoseOldVersionIsPurged(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/a", none), alice.file("/a/env", "secret"))
 	old := alice.keepSnapshot("old")
@@ -168,6 +189,10 @@ func TestRestoreKeepsAMovedFileWhoseOldVersionIsPurged(t *testing.T) {
 }
 
 func TestRestoreJoinsAndPartsNamesThatLookUnchanged(t *testing.T) {
+	faketime.Test(t, testRestoreJoinsAndPartsNamesThatLookUnchanged)
+}
+
+func testRestoreJoinsAndPartsNamesThatLookUnchanged(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), client.Mkdir("/d/sub", none), alice.file("/d/a", "same"))
 	twin := func(name string) client.Change { return client.Recreate(name, alice.stat("/d/a")) }
@@ -185,6 +210,10 @@ func TestRestoreJoinsAndPartsNamesThatLookUnchanged(t *testing.T) {
 }
 
 func TestRestoreLinksTheNamesUnderEachRule(t *testing.T) {
+	faketime.Test(t, testRestoreLinksTheNamesUnderEachRule)
+}
+
+func testRestoreLinksTheNamesUnderEachRule(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/ruled", none), alice.file("/a", "text"), client.Link("/a", "/b"), client.Link("/a", "/ruled/c"))
 	old := alice.keepSnapshot("old")
@@ -195,6 +224,10 @@ func TestRestoreLinksTheNamesUnderEachRule(t *testing.T) {
 }
 
 func TestRestoreGoesOnPastABarredVersion(t *testing.T) {
+	faketime.Test(t, testRestoreGoesOnPastABarredVersion)
+}
+
+func testRestoreGoesOnPastABarredVersion(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	alice.apply(alice.file("/leak", "secret"), alice.file("/other", "other"))
 	old := alice.keepSnapshot("old")
@@ -207,6 +240,10 @@ func TestRestoreGoesOnPastABarredVersion(t *testing.T) {
 
 // Each name changes its kind, and the steps that need room come before those that make it, in another update.
 func TestRestoreMakesRoomWhereFilesAndDirectoriesChangePlaces(t *testing.T) {
+	faketime.Test(t, testRestoreMakesRoomWhereFilesAndDirectoriesChangePlaces)
+}
+
+func testRestoreMakesRoomWhereFilesAndDirectoriesChangePlaces(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	large := strings.Repeat("x", 60_000)
 	alice.apply(client.Mkdir("/q", none), alice.file("/q/a", large), alice.file("/q/z", ""))

@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -30,6 +31,10 @@ func (th *theft) wantRefusal(harm func() any) {
 
 // A link whose hash is the anchor needs no signature.
 func TestResumeRefusesAnAnchorForALinkYetToBeForged(t *testing.T) {
+	faketime.Test(t, testResumeRefusesAnAnchorForALinkYetToBeForged)
+}
+
+func testResumeRefusesAnAnchorForALinkYetToBeForged(t *testing.T) {
 	th := newTheft(t)
 	alice, ctx := th.alice, th.alice.ctx
 	fixture.Must(alice.WriteFile(ctx, "/keys/release", []byte("the release key")))
@@ -45,6 +50,10 @@ func TestResumeRefusesAnAnchorForALinkYetToBeForged(t *testing.T) {
 }
 
 func TestResumeRefusesABranchWithNoChainLeft(t *testing.T) {
+	faketime.Test(t, testResumeRefusesABranchWithNoChainLeft)
+}
+
+func testResumeRefusesABranchWithNoChainLeft(t *testing.T) {
 	th := newTheft(t)
 	ctx := th.alice.ctx
 	th.rollBack(quiet)
@@ -59,6 +68,10 @@ func TestResumeRefusesABranchWithNoChainLeft(t *testing.T) {
 }
 
 func TestAThiefCannotUseUpTheGenerations(t *testing.T) {
+	faketime.Test(t, testAThiefCannotUseUpTheGenerations)
+}
+
+func testAThiefCannotUseUpTheGenerations(t *testing.T) {
 	th := newTheft(t)
 	th.rollBack(quiet)
 	th.thief.is(th.thief.EditPolicy(th.alice.ctx, func(p *state.Policy) { p.Settings.Generation = math.MaxUint32 - 1 }), client.ErrInvalid)
@@ -71,6 +84,10 @@ func TestAThiefCannotUseUpTheGenerations(t *testing.T) {
 // Carol has lost an amendment, but has never heard of the theft. Between the two that she
 // makes to resume, the thief revokes himself and replaces no key.
 func TestNoKeyThatAThiefHeldOutlivesResume(t *testing.T) {
+	faketime.Test(t, testNoKeyThatAThiefHeldOutlivesResume)
+}
+
+func testNoKeyThatAThiefHeldOutlivesResume(t *testing.T) {
 	th := newTheft(t)
 	alice, ctx := th.alice, th.alice.ctx
 	alice.ok(alice.SetAdmin(ctx, "carol", true))
@@ -114,7 +131,7 @@ func TestNobodyGoesOnWhereAThiefChangedMoreThanPeople(t *testing.T) {
 		},
 		"snapshots": func(thief user) { thief.ok(thief.AddSnapshot(thief.ctx, "planted", thief.view())) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			th := newTheft(t)
 			ctx := th.alice.ctx
 			th.alice.ok(th.alice.SetAdmin(ctx, "carol", true))
@@ -135,6 +152,10 @@ func TestNobodyGoesOnWhereAThiefChangedMoreThanPeople(t *testing.T) {
 
 // Dave is an administrator in Alice's policy, so by that the thief has given him nothing.
 func TestResumeRefusesABranchOnWhichAThiefUndidAWithdrawal(t *testing.T) {
+	faketime.Test(t, testResumeRefusesABranchOnWhichAThiefUndidAWithdrawal)
+}
+
+func testResumeRefusesABranchOnWhichAThiefUndidAWithdrawal(t *testing.T) {
 	th := newTheft(t)
 	alice, ctx := th.alice, th.alice.ctx
 	alice.ok(alice.SetAdmin(ctx, "carol", true))
@@ -148,6 +169,10 @@ func TestResumeRefusesABranchOnWhichAThiefUndidAWithdrawal(t *testing.T) {
 // Later users are matched by name. The thief enrols a device of his own under
 // the name and with the rights of an administrator who was cut off.
 func TestRecoverRefusesANewcomerWhomAThiefPassesOffAsAnAdministrator(t *testing.T) {
+	faketime.Test(t, testRecoverRefusesANewcomerWhomAThiefPassesOffAsAnAdministrator)
+}
+
+func testRecoverRefusesANewcomerWhomAThiefPassesOffAsAnAdministrator(t *testing.T) {
 	th := newTheft(t)
 	alice, ctx := th.alice, th.alice.ctx
 	alice.ok(alice.SetAdmin(ctx, "carol", true))
@@ -168,6 +193,10 @@ func TestRecoverRefusesANewcomerWhomAThiefPassesOffAsAnAdministrator(t *testing.
 
 // A policy with more groups than its file can hold would leave every home unable to open.
 func TestResumeRefusesABranchThatAThiefHasFilled(t *testing.T) {
+	faketime.Test(t, testResumeRefusesABranchThatAThiefHasFilled)
+}
+
+func testResumeRefusesABranchThatAThiefHasFilled(t *testing.T) {
 	th := newTheft(t)
 	ctx := th.alice.ctx
 	th.rollBack(quiet)

@@ -5,11 +5,16 @@ import (
 	"path/filepath"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 // The home's last audit has gone beyond the backup, into history that the servers have since lost.
 func TestASurveyReplaysOnlyWhatTheHomeHasNotAudited(t *testing.T) {
+	faketime.Test(t, testASurveyReplaysOnlyWhatTheHomeHasNotAudited)
+}
+
+func testASurveyReplaysOnlyWhatTheHomeHasNotAudited(t *testing.T) {
 	th := newTheft(t)
 	alice, ctx := th.alice, th.alice.ctx
 	for range 300 {

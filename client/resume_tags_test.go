@@ -7,6 +7,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -28,6 +29,10 @@ func (th *theft) wantNoLeak(path string) {
 }
 
 func TestResumeRefusesABrokenChainOfKeys(t *testing.T) {
+	faketime.Test(t, testResumeRefusesABrokenChainOfKeys)
+}
+
+func testResumeRefusesABrokenChainOfKeys(t *testing.T) {
 	th := newTheft(t)
 	th.rollBack(quiet)
 	th.thief.ok(th.thief.BreakChain(th.alice.ctx))
@@ -36,11 +41,19 @@ func TestResumeRefusesABrokenChainOfKeys(t *testing.T) {
 }
 
 func TestResumeRefusesAThiefsZoneAboveARule(t *testing.T) {
+	faketime.Test(t, testResumeRefusesAThiefsZoneAboveARule)
+}
+
+func testResumeRefusesAThiefsZoneAboveARule(t *testing.T) {
 	newTheft(t).hideRuleBelowZone(nil)
 }
 
 // Nobody opens what the first key of a zone holds, so it can look like a mere replacement.
 func TestResumeRefusesAThiefsZoneWhoseKeyPosesAsAReplacement(t *testing.T) {
+	faketime.Test(t, testResumeRefusesAThiefsZoneWhoseKeyPosesAsAReplacement)
+}
+
+func testResumeRefusesAThiefsZoneWhoseKeyPosesAsAReplacement(t *testing.T) {
 	newTheft(t).hideRuleBelowZone([]byte("no key"))
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
@@ -26,7 +27,7 @@ type theft struct {
 }
 
 func newTheft(t *testing.T) *theft {
-	t.Parallel()
+	faketime.Parallel(t)
 	c := inproc.Start(t, 1, "alice", "bob", "carol", "dave")
 	th := &theft{Cluster: c, t: t, alice: as(t, c, "alice"), backup: filepath.Join(t.TempDir(), "backup")}
 	alice, ctx := th.alice, th.alice.ctx
@@ -74,6 +75,10 @@ func (u user) resume() error {
 }
 
 func TestResumeCrownsNobodyWhomARevokedAdministratorEnrolled(t *testing.T) {
+	faketime.Test(t, testResumeCrownsNobodyWhomARevokedAdministratorEnrolled)
+}
+
+func testResumeCrownsNobodyWhomARevokedAdministratorEnrolled(t *testing.T) {
 	th := newTheft(t)
 	th.rollBack(quiet)
 	alice, thief, ctx := th.alice, th.thief, th.alice.ctx
@@ -98,7 +103,9 @@ func TestResumeCrownsNobodyWhomARevokedAdministratorEnrolled(t *testing.T) {
 	}
 }
 
-func TestResumeUndoesNoRestriction(t *testing.T) {
+func TestResumeUndoesNoRestriction(t *testing.T) { faketime.Test(t, testResumeUndoesNoRestriction) }
+
+func testResumeUndoesNoRestriction(t *testing.T) {
 	th := newTheft(t)
 	alice, ctx := th.alice, th.alice.ctx
 	th.enrol(alice, "desk", "alice")
@@ -137,6 +144,10 @@ func TestResumeUndoesNoRestriction(t *testing.T) {
 }
 
 func TestResumeRefusesABranchOnWhichAThiefLiftedProtection(t *testing.T) {
+	faketime.Test(t, testResumeRefusesABranchOnWhichAThiefLiftedProtection)
+}
+
+func testResumeRefusesABranchOnWhichAThiefLiftedProtection(t *testing.T) {
 	th := newTheft(t)
 	th.rollBack(quiet)
 	thief, ctx := th.thief, th.alice.ctx
@@ -148,6 +159,10 @@ func TestResumeRefusesABranchOnWhichAThiefLiftedProtection(t *testing.T) {
 }
 
 func TestResumeKeepsWhomAnotherAdministratorEnrolled(t *testing.T) {
+	faketime.Test(t, testResumeKeepsWhomAnotherAdministratorEnrolled)
+}
+
+func testResumeKeepsWhomAnotherAdministratorEnrolled(t *testing.T) {
 	th := newTheft(t)
 	th.alice.ok(th.alice.SetAdmin(th.alice.ctx, "carol", true))
 	th.rollBack(quiet)
@@ -158,6 +173,10 @@ func TestResumeKeepsWhomAnotherAdministratorEnrolled(t *testing.T) {
 
 // Carol resumes, and has never heard of the theft. Dave has.
 func TestRecoveryWaitsUntilAThiefsGrantsAreWithdrawn(t *testing.T) {
+	faketime.Test(t, testRecoveryWaitsUntilAThiefsGrantsAreWithdrawn)
+}
+
+func testRecoveryWaitsUntilAThiefsGrantsAreWithdrawn(t *testing.T) {
 	th := newTheft(t)
 	ctx := th.alice.ctx
 	th.alice.ok(th.alice.SetAdmin(ctx, "carol", true))

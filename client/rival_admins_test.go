@@ -8,9 +8,14 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func TestAChangeOfWritersBringsBackNoReaderWhoIsRemovedMeanwhile(t *testing.T) {
+	faketime.Test(t, testAChangeOfWritersBringsBackNoReaderWhoIsRemovedMeanwhile)
+}
+
+func testAChangeOfWritersBringsBackNoReaderWhoIsRemovedMeanwhile(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	ctx := t.Context()
 	alice.ok(alice.SetAdmin(ctx, "bob", true))
@@ -32,6 +37,10 @@ func TestAChangeOfWritersBringsBackNoReaderWhoIsRemovedMeanwhile(t *testing.T) {
 }
 
 func TestAnEnrolmentIsCheckedAgainAfterAnotherAdministratorsAmendment(t *testing.T) {
+	faketime.Test(t, testAnEnrolmentIsCheckedAgainAfterAnotherAdministratorsAmendment)
+}
+
+func testAnEnrolmentIsCheckedAgainAfterAnotherAdministratorsAmendment(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	ctx := t.Context()
 	alice.ok(alice.SetAdmin(ctx, "bob", true))

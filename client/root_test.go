@@ -12,6 +12,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
@@ -110,6 +111,10 @@ func TestFoundingKeepsTheRootKeysOutOfTheHome(t *testing.T) {
 }
 
 func TestAnAdministratorsKeyAloneTakesNoStepThatNeedsARootKey(t *testing.T) {
+	faketime.Test(t, testAnAdministratorsKeyAloneTakesNoStepThatNeedsARootKey)
+}
+
+func testAnAdministratorsKeyAloneTakesNoStepThatNeedsARootKey(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	laptop := join(cluster, alice, "alice", "laptop")
 	spare := must(client.NewRootKey("", filepath.Join(t.TempDir(), "key"), nil))
@@ -148,6 +153,10 @@ func TestAnAdministratorsKeyAloneTakesNoStepThatNeedsARootKey(t *testing.T) {
 }
 
 func TestAWrongKeyOrRequestChangesNothing(t *testing.T) {
+	faketime.Test(t, testAWrongKeyOrRequestChangesNothing)
+}
+
+func testAWrongKeyOrRequestChangesNothing(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	other := inproc.Start(t, 1)
 	stranger := as(t, other, "alice")
@@ -184,7 +193,9 @@ func TestAWrongKeyOrRequestChangesNothing(t *testing.T) {
 	}
 }
 
-func TestAThresholdOfRootKeys(t *testing.T) {
+func TestAThresholdOfRootKeys(t *testing.T) { faketime.Test(t, testAThresholdOfRootKeys) }
+
+func testAThresholdOfRootKeys(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	root := alice.withKeys(cluster.RootKey())
 	alice.is(root.SetThreshold(alice.ctx, 2), client.ErrInvalid)
@@ -209,7 +220,7 @@ func TestAThresholdOfRootKeys(t *testing.T) {
 func TestTheRecoveryKeyOutlivesALostLaptop(t *testing.T) {
 	t.Parallel()
 	for _, where := range []string{"here", "elsewhere"} {
-		t.Run(where, func(t *testing.T) {
+		faketime.Run(t, where, func(t *testing.T) {
 			cluster, lost, bob := start(t, 1)
 			lost.apply(client.Mkdir("/keys", none))
 			lost.ok(lost.rule("/keys", who("alice"), who("alice"), true))
@@ -239,6 +250,10 @@ func TestTheRecoveryKeyOutlivesALostLaptop(t *testing.T) {
 
 // The key was added after the file was saved.
 func TestANewRootKeyOpensWhatIsOlderThanItself(t *testing.T) {
+	faketime.Test(t, testANewRootKeyOpensWhatIsOlderThanItself)
+}
+
+func testANewRootKeyOpensWhatIsOlderThanItself(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/keys", none))
 	alice.ok(alice.rule("/keys", who("alice"), who("alice"), false))
@@ -251,6 +266,10 @@ func TestANewRootKeyOpensWhatIsOlderThanItself(t *testing.T) {
 }
 
 func TestResumeWithARootKeyThatIsElsewhere(t *testing.T) {
+	faketime.Test(t, testResumeWithARootKeyThatIsElsewhere)
+}
+
+func testResumeWithARootKeyThatIsElsewhere(t *testing.T) {
 	th := newTheft(t)
 	th.rollBack(quiet)
 	alice := th.alice
@@ -277,6 +296,10 @@ func TestResumeWithARootKeyThatIsElsewhere(t *testing.T) {
 
 // No second charter may begin that generation, since the servers could apply either.
 func TestAResumeThatStoppedAfterSigningIsFinishedWithTheSameCharter(t *testing.T) {
+	faketime.Test(t, testAResumeThatStoppedAfterSigningIsFinishedWithTheSameCharter)
+}
+
+func testAResumeThatStoppedAfterSigningIsFinishedWithTheSameCharter(t *testing.T) {
 	th := newTheft(t)
 	th.rollBack(quiet)
 	alice := th.alice
@@ -291,6 +314,10 @@ func TestAResumeThatStoppedAfterSigningIsFinishedWithTheSameCharter(t *testing.T
 
 // Dave was never an administrator, and Alice's laptop was lost together with the servers.
 func TestAUserWithARootKeyResumesWhenNoAdministratorIsLeft(t *testing.T) {
+	faketime.Test(t, testAUserWithARootKeyResumesWhenNoAdministratorIsLeft)
+}
+
+func testAUserWithARootKeyResumesWhenNoAdministratorIsLeft(t *testing.T) {
 	th := newTheft(t)
 	carol := as(t, th.Cluster, "carol")
 	th.alice.apply(th.alice.file("/keys/release", "the release key"))

@@ -11,10 +11,16 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A thief changes one thing in a true request on its way to the root key.
 func TestASignerSeesAllThatARequestWouldHaveSigned(t *testing.T) {
+	faketime.Test(t, testASignerSeesAllThatARequestWouldHaveSigned)
+}
+
+func testASignerSeesAllThatARequestWouldHaveSigned(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	head := must(alice.Survey(alice.ctx, func() {})).Head
 	_, err := alice.withKeys().Resume(alice.ctx, client.Resumption{Head: client.Head(head)}, func() {})
@@ -51,6 +57,10 @@ func TestASignerSeesAllThatARequestWouldHaveSigned(t *testing.T) {
 
 // The thief has seen the new device's key in its request, and enrols it first, with a wrap key of his own.
 func TestAThiefGetsNoKeysThroughADeviceThatTakesOffice(t *testing.T) {
+	faketime.Test(t, testAThiefGetsNoKeysThroughADeviceThatTakesOffice)
+}
+
+func testAThiefGetsNoKeysThroughADeviceThatTakesOffice(t *testing.T) {
 	s := stealKey(t)
 	join(s.Cluster, s.alice, "alice", "new")
 	key := must(home.Dir(s.Home("new")).Key(nil)).Public()
@@ -68,6 +78,10 @@ func TestAThiefGetsNoKeysThroughADeviceThatTakesOffice(t *testing.T) {
 
 // The stolen laptop's name is free again once that is revoked, and not before.
 func TestADeviceTakesOfficeUnderTheNameOfARevokedOne(t *testing.T) {
+	faketime.Test(t, testADeviceTakesOfficeUnderTheNameOfARevokedOne)
+}
+
+func testADeviceTakesOfficeUnderTheNameOfARevokedOne(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	enrolDevice(cluster, alice, "bob", "laptop")
 	must(client.NewDevice(cluster.Home("second"), "bob", "laptop", nil))
@@ -83,6 +97,10 @@ func TestADeviceTakesOfficeUnderTheNameOfARevokedOne(t *testing.T) {
 }
 
 func TestOneOfTwoWhoMakeTheFirstRootKeysAtOnceIsTold(t *testing.T) {
+	faketime.Test(t, testOneOfTwoWhoMakeTheFirstRootKeysAtOnceIsTold)
+}
+
+func testOneOfTwoWhoMakeTheFirstRootKeysAtOnceIsTold(t *testing.T) {
 	s := stealKeyWithoutCharter(t)
 	alice, bob := s.alice, s.thief
 	var drafted, done sync.WaitGroup
@@ -106,6 +124,10 @@ func TestOneOfTwoWhoMakeTheFirstRootKeysAtOnceIsTold(t *testing.T) {
 }
 
 func TestARootKeyThatCameInPartsOpensEverything(t *testing.T) {
+	faketime.Test(t, testARootKeyThatCameInPartsOpensEverything)
+}
+
+func testARootKeyThatCameInPartsOpensEverything(t *testing.T) {
 	s := stealKey(t)
 	file := filepath.Join(t.TempDir(), "key")
 	before := s.alice.changes()
@@ -124,6 +146,7 @@ func TestARootKeyThatCameInPartsOpensEverything(t *testing.T) {
 
 // The thief is the last writer of protected directories whose rules do not fit in one amendment.
 func TestAThiefCannotBlockTheFirstRootKeysWithLargeRules(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}

@@ -6,6 +6,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // A thief who has an administrator's key gives up its rights before anybody can take
@@ -23,7 +24,7 @@ func TestRevokingAnAdministratorWhoSteppedDownReplacesEveryKey(t *testing.T) {
 			return &format.Edits{Users: []format.User{owner}}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			_, alice, thief := start(t, 1)
 			alice.apply(client.Mkdir("/keys", none))
 			alice.ok(alice.rule("/keys", who("alice"), who("alice"), false))

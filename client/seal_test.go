@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
@@ -62,6 +63,10 @@ func sealAlways(cluster *inproc.Cluster, name string) {
 }
 
 func TestAReadInAProtectedDirectoryIsSealedFirstWhateverTheSetting(t *testing.T) {
+	faketime.Test(t, testAReadInAProtectedDirectoryIsSealedFirstWhateverTheSetting)
+}
+
+func testAReadInAProtectedDirectoryIsSealedFirstWhateverTheSetting(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	bob := as(t, cluster, "bob")
 	alice.protect("/keys")
@@ -71,6 +76,10 @@ func TestAReadInAProtectedDirectoryIsSealedFirstWhateverTheSetting(t *testing.T)
 }
 
 func TestEveryOperationIsSealedFirstWithTheSettingOrOnRequest(t *testing.T) {
+	faketime.Test(t, testEveryOperationIsSealedFirstWithTheSettingOrOnRequest)
+}
+
+func testEveryOperationIsSealedFirstWithTheSettingOrOnRequest(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
 	bob := as(t, cluster, "bob")
 	alice.protect("/keys")
@@ -87,6 +96,10 @@ func TestEveryOperationIsSealedFirstWithTheSettingOrOnRequest(t *testing.T) {
 }
 
 func TestByDefaultAReadTakesOneRoundTripAndOneSync(t *testing.T) {
+	faketime.Test(t, testByDefaultAReadTakesOneRoundTripAndOneSync)
+}
+
+func testByDefaultAReadTakesOneRoundTripAndOneSync(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	fixture.Must(alice.WriteFile(alice.ctx, "/f", []byte("x")))
 	fixture.Must(bob.WriteFile(bob.ctx, "/g", nil)) // which dates his work, so that no seal falls due

@@ -18,9 +18,11 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/node"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // keyOf returns the number of the zone's key that a small file's key is wrapped with.
@@ -57,7 +59,7 @@ func (c deafConn) Read(p []byte) (int, error) {
 }
 
 func (d *deafness) dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := dial.TCP(ctx, addr)
 	return deafConn{conn, d}, err
 }
 
@@ -115,7 +117,9 @@ func TestHonestServersShowNobodyAnUpdateUnderOutdatedKeys(t *testing.T) {
 }
 
 // Whoever could encrypt a guess as the writer did would find the file by its hash.
-func TestEqualFilesDoNotLookAlike(t *testing.T) {
+func TestEqualFilesDoNotLookAlike(t *testing.T) { faketime.Test(t, testEqualFilesDoNotLookAlike) }
+
+func testEqualFilesDoNotLookAlike(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/a", none), client.Mkdir("/b", none))
 	for i, size := range []int64{8, 100 << 10, 500 << 10, 2 << 20} {
@@ -136,7 +140,7 @@ type silentNode struct {
 }
 
 func newSilentNode(t *testing.T, cluster *inproc.Cluster) *silentNode {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := must(faketime.Listen())
 	t.Cleanup(func() { l.Close() })
 	n := &silentNode{addr: l.Addr().String()}
 	key := must(node.ReadKey(filepath.Join(cluster.NodeDir(0), "key")))
@@ -167,13 +171,13 @@ func (n *silentNode) take(kind wire.Kind, body []byte) (keep bool, err error) {
 }
 
 func (n *silentNode) dial(ctx context.Context, _ string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", n.addr)
+	return dial.TCP(ctx, n.addr)
 }
 
 func TestServersThatStallAreSentNothingUnderUnconfirmedKeys(t *testing.T) {
 	t.Parallel()
 	for _, path := range []string{"/f", "/protected/f"} {
-		t.Run(path, func(t *testing.T) {
+		faketime.Run(t, path, func(t *testing.T) {
 			cluster, alice, bob := start(t, 1)
 			alice.apply(client.Mkdir("/protected", none))
 			alice.ok(alice.rule("/protected", nil, who("bob"), true))
@@ -199,6 +203,10 @@ func TestServersThatStallAreSentNothingUnderUnconfirmedKeys(t *testing.T) {
 }
 
 func TestANewVersionSendsOnlyWhatChanged(t *testing.T) {
+	faketime.Test(t, testANewVersionSendsOnlyWhatChanged)
+}
+
+func testANewVersionSendsOnlyWhatChanged(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	big := noiseText(1, 32<<20)
 	medium := noiseText(2, 600<<10)
@@ -219,6 +227,10 @@ func TestANewVersionSendsOnlyWhatChanged(t *testing.T) {
 
 // Or a revoked reader would see from the hashes what the new version holds.
 func TestNoBlockIsReusedAcrossARotation(t *testing.T) {
+	faketime.Test(t, testNoBlockIsReusedAcrossARotation)
+}
+
+func testNoBlockIsReusedAcrossARotation(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	texts := map[string]string{"/medium": noiseText(1, 600<<10), "/big": noiseText(2, 6<<20)}
 	for path, text := range texts {
@@ -236,6 +248,10 @@ func TestNoBlockIsReusedAcrossARotation(t *testing.T) {
 }
 
 func TestAnInterruptedUploadGoesOnInTheNextRun(t *testing.T) {
+	faketime.Test(t, testAnInterruptedUploadGoesOnInTheNextRun)
+}
+
+func testAnInterruptedUploadGoesOnInTheNextRun(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	// More than a writer holds in memory, so that the first part must have been stored.
 	text := noiseText(1, 64<<20)
@@ -254,6 +270,10 @@ func TestAnInterruptedUploadGoesOnInTheNextRun(t *testing.T) {
 
 // A writer who is no reader cannot wrap a key, and must not get by without.
 func TestAFileWithoutAWrappedKeyDoesNotOpen(t *testing.T) {
+	faketime.Test(t, testAFileWithoutAWrappedKeyDoesNotOpen)
+}
+
+func testAFileWithoutAWrappedKeyDoesNotOpen(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	block := new(secret.BlockKey).Encrypt(bytes.Clone([]byte("forged")))
 	bob.ok(bob.Forge(bob.ctx, bob.file("/f", "honest"), func(_ *secret.Zone, c *format.Change) {
@@ -265,6 +285,10 @@ func TestAFileWithoutAWrappedKeyDoesNotOpen(t *testing.T) {
 }
 
 func TestAnInvitationFromBeforeAnAdministratorLeftIsNotApproved(t *testing.T) {
+	faketime.Test(t, testAnInvitationFromBeforeAnAdministratorLeftIsNotApproved)
+}
+
+func testAnInvitationFromBeforeAnAdministratorLeftIsNotApproved(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	home := t.TempDir()
 	must(client.NewDevice(home, "dave", "pc", nil))

@@ -11,7 +11,9 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/frontend"
@@ -62,7 +64,11 @@ func sendWords(conn *wire.Conn, words []frontend.VouchMsg) error {
 }
 
 func TestARemovedNodeLosesItsConnectionsAndItsWord(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testARemovedNodeLosesItsConnectionsAndItsWord)
+}
+
+func testARemovedNodeLosesItsConnectionsAndItsWord(t *testing.T) {
+	faketime.Parallel(t)
 	cluster := inproc.Start(t, 4)
 	alice := as(t, cluster, "alice")
 	key := must(node.ReadKey(filepath.Join(cluster.NodeDir(3), "key")))
@@ -87,7 +93,11 @@ func TestARemovedNodeLosesItsConnectionsAndItsWord(t *testing.T) {
 }
 
 func TestADeviceThatHoldsBackItsHelloGetsNoSessionOnceItIsRevoked(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADeviceThatHoldsBackItsHelloGetsNoSessionOnceItIsRevoked)
+}
+
+func testADeviceThatHoldsBackItsHelloGetsNoSessionOnceItIsRevoked(t *testing.T) {
+	faketime.Parallel(t)
 	cluster := inproc.Start(t, 1)
 	alice := as(t, cluster, "alice")
 	policy := must(alice.FreshPolicy(alice.ctx))
@@ -110,6 +120,7 @@ func TestADeviceThatHoldsBackItsHelloGetsNoSessionOnceItIsRevoked(t *testing.T) 
 
 // The devices would find the vouches false, and blame the honest nodes that served them.
 func TestNoNodePassesOnAnotherNodesFalseVouches(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	cluster := inproc.Start(t, 3)
 	alice := as(t, cluster, "alice")
@@ -137,7 +148,11 @@ func TestNoNodePassesOnAnotherNodesFalseVouches(t *testing.T) {
 // The vouches are true, but nobody has signed that their devices go on vouching. Nodes
 // that counted on those would hold new updates back until they had caught up.
 func TestANodeThatRepeatsOldVouchesHoldsUpNoSaves(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeThatRepeatsOldVouchesHoldsUpNoSaves)
+}
+
+func testANodeThatRepeatsOldVouchesHoldsUpNoSaves(t *testing.T) {
+	faketime.Parallel(t)
 	cluster := inproc.Start(t, 3, "alice", "bob", "carol", "dave")
 	alice := as(t, cluster, "alice")
 	key := must(node.ReadKey(filepath.Join(cluster.NodeDir(2), "key")))

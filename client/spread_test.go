@@ -7,10 +7,12 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The invitation names only the first eight nodes, and the leader is among them.
 func TestClientsSpreadOverAllNodesButTheLeader(t *testing.T) {
+	skip.Slow(t)
 	const nodes, invited = 12, 8
 	var users []string
 	for i := range 48 {

@@ -5,10 +5,15 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 func TestStatsCountTheStagesOfEachOperation(t *testing.T) {
+	faketime.Test(t, testStatsCountTheStagesOfEachOperation)
+}
+
+func testStatsCountTheStagesOfEachOperation(t *testing.T) {
 	_, alice, _ := start(t, 1)
 	fixture.Must(alice.WriteFile(alice.ctx, "/f", []byte("text")))
 	stats := alice.Stats()

@@ -8,10 +8,15 @@ import (
 	"forkguard.dev/forkguard/internal/access/transfer"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // Nothing but its writer's own client has checked a name.
 func TestAHostileNameLeadsNoDeletionAstray(t *testing.T) {
+	faketime.Test(t, testAHostileNameLeadsNoDeletionAstray)
+}
+
+func testAHostileNameLeadsNoDeletionAstray(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	mirror := transfer.Options{Sync: transfer.Sync{Delete: true}}
 	for _, name := range []string{"..", "../victim", "sub/../../victim", ".", "garbled"} {

@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -26,6 +27,10 @@ func appointeesIn(err error) string {
 
 // No listing shows a place in a group or a rule whose ID has yet to be given out.
 func TestANewGroupOrUserInheritsNothingThatAThiefPlanted(t *testing.T) {
+	faketime.Test(t, testANewGroupOrUserInheritsNothingThatAThiefPlanted)
+}
+
+func testANewGroupOrUserInheritsNothingThatAThiefPlanted(t *testing.T) {
 	s := stealKey(t)
 	alice := s.alice
 	accomplice := enrolDevice(s.Cluster, alice, "mallory", "mallory")
@@ -57,6 +62,10 @@ func TestANewGroupOrUserInheritsNothingThatAThiefPlanted(t *testing.T) {
 }
 
 func TestARevokedDevicesAppointeesAreListed(t *testing.T) {
+	faketime.Test(t, testARevokedDevicesAppointeesAreListed)
+}
+
+func testARevokedDevicesAppointeesAreListed(t *testing.T) {
 	s := stealKey(t)
 	alice := s.alice
 	planted := enrolDevice(s.Cluster, s.thief, "alice", "planted")
@@ -78,7 +87,7 @@ func TestADeviceThatAThiefEnrolledOpensNothingAfterHisRevocation(t *testing.T) {
 		"revoked": func(ctx context.Context, alice user) error { return alice.Revoke(ctx, "bob") },
 		"demoted": func(ctx context.Context, alice user) error { return alice.SetAdmin(ctx, "bob", false) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			s := stealKey(t)
 			alice := s.alice
 			planted := enrolDevice(s.Cluster, s.thief, "carol", "planted")
@@ -108,6 +117,10 @@ func TestADeviceThatAThiefEnrolledOpensNothingAfterHisRevocation(t *testing.T) {
 }
 
 func TestARevocationDoubtsNoColleagueWhoWasEnrolledBeforeTheTheft(t *testing.T) {
+	faketime.Test(t, testARevocationDoubtsNoColleagueWhoWasEnrolledBeforeTheTheft)
+}
+
+func testARevocationDoubtsNoColleagueWhoWasEnrolledBeforeTheTheft(t *testing.T) {
 	cluster, old, _ := start(t, 1)
 	laptop := enrolDevice(cluster, old, "alice", "laptop")
 	since := must(laptop.Policy(laptop.ctx)).Number
@@ -124,6 +137,10 @@ func TestARevocationDoubtsNoColleagueWhoWasEnrolledBeforeTheTheft(t *testing.T) 
 
 // The thief has a copy of the key, and its owner still uses it to enrol her new laptop.
 func TestADeviceThatAThiefEnrolledBeforeTheRevokingOneOpensNothing(t *testing.T) {
+	faketime.Test(t, testADeviceThatAThiefEnrolledBeforeTheRevokingOneOpensNothing)
+}
+
+func testADeviceThatAThiefEnrolledBeforeTheRevokingOneOpensNothing(t *testing.T) {
 	cluster, old, bob := start(t, 1)
 	planted := enrolDevice(cluster, old, "carol", "planted")
 	since := must(old.Policy(old.ctx)).Number
@@ -147,7 +164,7 @@ func TestAnAdministratorThatAThiefLeftBeforeTheRevokingOneOpensNothing(t *testin
 		"alice": "device bob/test, device alice/planted, device bob/extra",
 		"carol": "device bob/test, device carol/planted, device bob/extra, administrator carol",
 	} {
-		t.Run(owner, func(t *testing.T) {
+		faketime.Run(t, owner, func(t *testing.T) {
 			cluster, old, bob := start(t, 1)
 			old.ok(old.Revoke(old.ctx, "carol"))
 			planted := enrolDevice(cluster, old, owner, "planted")
@@ -175,6 +192,10 @@ func TestAnAdministratorThatAThiefLeftBeforeTheRevokingOneOpensNothing(t *testin
 
 // Bob steps down because he fears that his key was copied.
 func TestAKeyThatGivesUpItsOwnRightsNamesItsAppointees(t *testing.T) {
+	faketime.Test(t, testAKeyThatGivesUpItsOwnRightsNamesItsAppointees)
+}
+
+func testAKeyThatGivesUpItsOwnRightsNamesItsAppointees(t *testing.T) {
 	s := stealKey(t)
 	bob := s.thief
 	enrolDevice(s.Cluster, bob, "carol", "planted")
@@ -186,6 +207,10 @@ func TestAKeyThatGivesUpItsOwnRightsNamesItsAppointees(t *testing.T) {
 
 // Dave owes his rights to Alice, so nothing that the thief's key did is trusted on his account.
 func TestAThiefHidesNoAppointeeByAppointingEverybodyForAMoment(t *testing.T) {
+	faketime.Test(t, testAThiefHidesNoAppointeeByAppointingEverybodyForAMoment)
+}
+
+func testAThiefHidesNoAppointeeByAppointingEverybodyForAMoment(t *testing.T) {
 	s := stealKey(t)
 	dave := enrolDevice(s.Cluster, s.alice, "dave", "dave")
 	enrolDevice(s.Cluster, s.thief, "carol", "planted")
@@ -216,7 +241,7 @@ func TestAThiefHidesNoAdministratorsDeviceBehindAnotherDevice(t *testing.T) {
 			return planted
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			cluster, old, bob := start(t, 1)
 			planted := plant(cluster, old)
 			err := bob.Revoke(bob.ctx, "alice", "test")

@@ -6,9 +6,14 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
+	faketime.Test(t, testAFastClockHidesNoTokenAndLeavesItsKeysOwed)
+}
+
+func testAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
 	cluster, alice, bob, _ := startForJobs(t, 1)
 	token := bob.token(client.TokenSpec{})
 	cluster.SetUserClock("alice", 2*time.Hour)
@@ -23,6 +28,10 @@ func TestAFastClockHidesNoTokenAndLeavesItsKeysOwed(t *testing.T) {
 }
 
 func TestANodeWithASlowClockEndsATokenWithTheOthers(t *testing.T) {
+	faketime.Test(t, testANodeWithASlowClockEndsATokenWithTheOthers)
+}
+
+func testANodeWithASlowClockEndsATokenWithTheOthers(t *testing.T) {
 	cluster, _, bob, token := startForJobs(t, 3)
 	cluster.SetNodeClock(0, 2*time.Hour)
 	cluster.SetNodeClock(1, 2*time.Hour)
@@ -30,6 +39,10 @@ func TestANodeWithASlowClockEndsATokenWithTheOthers(t *testing.T) {
 }
 
 func TestASlowClockProlongsNoTokenWhileANodeIsDown(t *testing.T) {
+	faketime.Test(t, testASlowClockProlongsNoTokenWhileANodeIsDown)
+}
+
+func testASlowClockProlongsNoTokenWhileANodeIsDown(t *testing.T) {
 	cluster, _, bob, token := startForJobs(t, 3)
 	cluster.Stop(1)
 	cluster.SetNodeClock(0, 2*time.Hour)
@@ -42,6 +55,10 @@ func TestASlowClockProlongsNoTokenWhileANodeIsDown(t *testing.T) {
 
 // The nodes see the same as in the test above. See journal/bugs/one-fast-clock-ends-tokens-while-a-node-is-down.md.
 func TestAFastClockIsNamedAndEndsNoTokenForGoodWhileANodeIsDown(t *testing.T) {
+	faketime.Test(t, testAFastClockIsNamedAndEndsNoTokenForGoodWhileANodeIsDown)
+}
+
+func testAFastClockIsNamedAndEndsNoTokenForGoodWhileANodeIsDown(t *testing.T) {
 	cluster, _, bob, token := startForJobs(t, 3)
 	job := bob.job(token)
 	for began := time.Now(); time.Since(began) < 4*time.Second; { // while the nodes tell their dates

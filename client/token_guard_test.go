@@ -13,9 +13,11 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // A rawJob sends what the client would not.
@@ -82,6 +84,10 @@ func (j rawJob) says(got, want string) {
 }
 
 func TestNodesShowAJobNoOtherPathAndNoEarlierEpoch(t *testing.T) {
+	faketime.Test(t, testNodesShowAJobNoOtherPathAndNoEarlierEpoch)
+}
+
+func testNodesShowAJobNoOtherPathAndNoEarlierEpoch(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/build", none), client.Mkdir("/build/out", none), alice.file("/build/source", "secret"))
 	alice.apply(alice.file("/build/out/old", "old"), alice.file("/build/out/moved", "moved"), alice.file("/build/beside", "secret"))
@@ -122,6 +128,10 @@ func TestNodesShowAJobNoOtherPathAndNoEarlierEpoch(t *testing.T) {
 }
 
 func TestNodesStoreNothingForAReadOnlyJob(t *testing.T) {
+	faketime.Test(t, testNodesStoreNothingForAReadOnlyJob)
+}
+
+func testNodesStoreNothingForAReadOnlyJob(t *testing.T) {
 	_, _, bob, writable := startForJobs(t, 1)
 	j := bob.rawJob(bob.token(client.TokenSpec{ReadOnly: true}))
 	j.is(j.call(blockrpc.Service, blockrpc.KindPut, &blockrpc.Blocks{{Data: []byte("block")}}, wire.Nothing), wire.ErrOutsideToken)
@@ -134,6 +144,10 @@ func TestNodesStoreNothingForAReadOnlyJob(t *testing.T) {
 }
 
 func TestNodesShowAJobNoEarlierStructureOfASlot(t *testing.T) {
+	faketime.Test(t, testNodesShowAJobNoEarlierStructureOfASlot)
+}
+
+func testNodesShowAJobNoEarlierStructureOfASlot(t *testing.T) {
 	_, _, bob, token := startForJobs(t, 1)
 	earlier := bob.job(token)
 	slot := format.Stamp(earlier.apply(earlier.file("/build/out/f", "built")).Version(0)).Device()
@@ -142,6 +156,10 @@ func TestNodesShowAJobNoEarlierStructureOfASlot(t *testing.T) {
 }
 
 func TestAJobCannotTakeASlotThatIsInUse(t *testing.T) {
+	faketime.Test(t, testAJobCannotTakeASlotThatIsInUse)
+}
+
+func testAJobCannotTakeASlotThatIsInUse(t *testing.T) {
 	cluster, _, bob, token := startForJobs(t, 1)
 	tenant, j := bob.job(token), bob.rawJob(bob.token(client.TokenSpec{ReadOnly: true}))
 	for _, restarts := range []bool{false, true} {
@@ -161,7 +179,9 @@ func TestAJobCannotTakeASlotThatIsInUse(t *testing.T) {
 	}
 }
 
-func TestAJobGoesOnAfterAFalseOffer(t *testing.T) {
+func TestAJobGoesOnAfterAFalseOffer(t *testing.T) { faketime.Test(t, testAJobGoesOnAfterAFalseOffer) }
+
+func testAJobGoesOnAfterAFalseOffer(t *testing.T) {
 	cluster, alice, bob, _ := startForJobs(t, 1)
 	token := bob.token(client.TokenSpec{})
 	offer, isTaken := &wire.Offer{Slot: format.FirstJob + 500, Counter: 77}, new(atomic.Bool)
@@ -178,7 +198,7 @@ func TestAJobGoesOnAfterAFalseOffer(t *testing.T) {
 		if isMisled.Load() {
 			addr = liar
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return dial.TCP(ctx, addr)
 	}
 	options := client.Options{Home: fx.Must(client.NewJob(t.TempDir(), token, "")), Dial: dial, KeysTimeout: time.Millisecond, NoLeases: true}
 	job := user{fx.Must(client.Open(bob.ctx, options)), t, bob.ctx}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -24,6 +25,10 @@ func (u user) confinedToken(dirs ...string) string {
 }
 
 func TestATokenGetsNoKeyThatOpensMoreThanItsDirectories(t *testing.T) {
+	faketime.Test(t, testATokenGetsNoKeyThatOpensMoreThanItsDirectories)
+}
+
+func testATokenGetsNoKeyThatOpensMoreThanItsDirectories(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/plain", none))
 	alice.mkzone("/out", everybody...)
@@ -57,6 +62,10 @@ func TestATokenGetsNoKeyThatOpensMoreThanItsDirectories(t *testing.T) {
 }
 
 func TestAJobLosesAndRegainsADirectoryWithItsMaker(t *testing.T) {
+	faketime.Test(t, testAJobLosesAndRegainsADirectoryWithItsMaker)
+}
+
+func testAJobLosesAndRegainsADirectoryWithItsMaker(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	setTeam := func(readers ...string) {
 		alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/team", Readers: readers, Writers: readers}))
@@ -82,6 +91,10 @@ func TestAJobLosesAndRegainsADirectoryWithItsMaker(t *testing.T) {
 }
 
 func TestNodesAdmitNoJobOfATokenWithYearsToRun(t *testing.T) {
+	faketime.Test(t, testNodesAdmitNoJobOfATokenWithYearsToRun)
+}
+
+func testNodesAdmitNoJobOfATokenWithYearsToRun(t *testing.T) {
 	cluster, _, bob, token := startForJobs(t, 1)
 	cluster.SetNodeClock(0, -2*client.MaxTokenTTL)
 	bob.job(token).isRefused("more than a year")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
@@ -16,7 +17,7 @@ import (
 // running job and a new one can read and write exactly where their token's maker can.
 func TestJobsDoWhatTheirMakerCanAcrossChangesOfKeys(t *testing.T) {
 	for seed := range seeded.Seeds(t, 3) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { mixKeyChangesAndJobs(t, rand.New(rand.NewPCG(seed, 0))) })
+		faketime.Run(t, fmt.Sprint(seed), func(t *testing.T) { mixKeyChangesAndJobs(t, rand.New(rand.NewPCG(seed, 0))) })
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/loopback"
 )
@@ -76,7 +77,9 @@ func TestAJobWorksFromAnEmptyHome(t *testing.T) {
 	bob.job(token).reads("/build/out/large", large)
 }
 
-func TestAJobStaysWithinItsToken(t *testing.T) {
+func TestAJobStaysWithinItsToken(t *testing.T) { faketime.Test(t, testAJobStaysWithinItsToken) }
+
+func testAJobStaysWithinItsToken(t *testing.T) {
 	_, alice, bob, _ := startForJobs(t, 1)
 	job := alice.job(alice.token(client.TokenSpec{}))
 	_, _, err := job.ReadFile(job.ctx, "/build/source")
@@ -96,6 +99,10 @@ func TestAJobStaysWithinItsToken(t *testing.T) {
 }
 
 func TestAJobHasOnlyItsZonesKeysAndGetsTheNextOnes(t *testing.T) {
+	faketime.Test(t, testAJobHasOnlyItsZonesKeysAndGetsTheNextOnes)
+}
+
+func testAJobHasOnlyItsZonesKeysAndGetsTheNextOnes(t *testing.T) {
 	_, alice, bob, _ := startForJobs(t, 1)
 	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/build/out", Readers: []string{"bob", "carol"}, Writers: []string{"bob"}}))
 	token := bob.token(client.TokenSpec{})
@@ -112,6 +119,10 @@ func TestAJobHasOnlyItsZonesKeysAndGetsTheNextOnes(t *testing.T) {
 }
 
 func TestAJobIsToldWhyItsTokenHasEnded(t *testing.T) {
+	faketime.Test(t, testAJobIsToldWhyItsTokenHasEnded)
+}
+
+func testAJobIsToldWhyItsTokenHasEnded(t *testing.T) {
 	cluster, alice, bob, token := startForJobs(t, 1)
 	running := bob.job(token)
 	running.stat("/build/out")
@@ -137,6 +148,10 @@ func TestAJobIsToldWhyItsTokenHasEnded(t *testing.T) {
 }
 
 func TestAJobSucceedsOnlyOnceItIsCountersigned(t *testing.T) {
+	faketime.Test(t, testAJobSucceedsOnlyOnceItIsCountersigned)
+}
+
+func testAJobSucceedsOnlyOnceItIsCountersigned(t *testing.T) {
 	cluster, _, bob, token := startForJobs(t, 1)
 	cluster.CloseClient("alice")
 	job := bob.job(token)
@@ -147,6 +162,10 @@ func TestAJobSucceedsOnlyOnceItIsCountersigned(t *testing.T) {
 }
 
 func TestAnUnattendedJobSucceedsOnlyOnceItsSealIsAcknowledged(t *testing.T) {
+	faketime.Test(t, testAnUnattendedJobSucceedsOnlyOnceItsSealIsAcknowledged)
+}
+
+func testAnUnattendedJobSucceedsOnlyOnceItsSealIsAcknowledged(t *testing.T) {
 	cluster, _, bob, _ := startForJobs(t, 1)
 	token := bob.token(client.TokenSpec{ReadOnly: true})
 	cluster.CloseClient("alice")
@@ -164,6 +183,10 @@ func TestAnUnattendedJobSucceedsOnlyOnceItsSealIsAcknowledged(t *testing.T) {
 }
 
 func TestManyJobsLeaveThePolicyAndTheVectorAlone(t *testing.T) {
+	faketime.Test(t, testManyJobsLeaveThePolicyAndTheVectorAlone)
+}
+
+func testManyJobsLeaveThePolicyAndTheVectorAlone(t *testing.T) {
 	cluster, alice, bob, token := startForJobs(t, 3)
 	before := cluster.Header(0)
 	var jobs sync.WaitGroup
@@ -195,6 +218,10 @@ func TestManyJobsLeaveThePolicyAndTheVectorAlone(t *testing.T) {
 }
 
 func TestAJobWhoseSlotWasTakenSavesOnceAndInOrder(t *testing.T) {
+	faketime.Test(t, testAJobWhoseSlotWasTakenSavesOnceAndInOrder)
+}
+
+func testAJobWhoseSlotWasTakenSavesOnceAndInOrder(t *testing.T) {
 	cluster, alice, bob, token := startForJobs(t, 1)
 	first := bob.job(token)
 	slot := first.apply(client.Mkdir("/build/out/a", none)).Version(0) >> 44
@@ -220,7 +247,9 @@ func TestAJobWhoseSlotWasTakenSavesOnceAndInOrder(t *testing.T) {
 	alice.lists("/build/out/a/b/c", "d")
 }
 
-func TestAJobsLockKeepsAnotherJobOut(t *testing.T) {
+func TestAJobsLockKeepsAnotherJobOut(t *testing.T) { faketime.Test(t, testAJobsLockKeepsAnotherJobOut) }
+
+func testAJobsLockKeepsAnotherJobOut(t *testing.T) {
 	_, alice, bob := startAlone(t, 1)
 	alice.apply(alice.file("/f", ""))
 	token, id := bob.token(client.TokenSpec{Dirs: []string{"/"}}), alice.stat("/f").ID
@@ -233,6 +262,10 @@ func TestAJobsLockKeepsAnotherJobOut(t *testing.T) {
 }
 
 func TestAJobReadsAProtectedDirectoryAndCannotWriteThere(t *testing.T) {
+	faketime.Test(t, testAJobReadsAProtectedDirectoryAndCannotWriteThere)
+}
+
+func testAJobReadsAProtectedDirectoryAndCannotWriteThere(t *testing.T) {
 	_, alice, bob, token := startForJobs(t, 1)
 	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/build/out", Readers: everybody, Writers: []string{"bob"}, Protected: true}))
 	bob.apply(bob.file("/build/out/release", "signed"))
@@ -244,6 +277,10 @@ func TestAJobReadsAProtectedDirectoryAndCannotWriteThere(t *testing.T) {
 }
 
 func TestNamedListenersCountersignByDefaultAndAfterARestart(t *testing.T) {
+	faketime.Test(t, testNamedListenersCountersignByDefaultAndAfterARestart)
+}
+
+func testNamedListenersCountersignByDefaultAndAfterARestart(t *testing.T) {
 	cluster, alice, bob, _ := startForJobs(t, 1)
 	var token string
 	for i, name := range []string{"alice", "bob"} {
@@ -277,6 +314,10 @@ func closedPort(t *testing.T) string {
 }
 
 func TestIdleDevicesVouchWhileOnlyJobsWork(t *testing.T) {
+	faketime.Test(t, testIdleDevicesVouchWhileOnlyJobsWork)
+}
+
+func testIdleDevicesVouchWhileOnlyJobsWork(t *testing.T) {
 	cluster, _, bob, _ := startForJobs(t, 1)
 	job := bob.job(bob.token(client.TokenSpec{}))
 	time.Sleep(6 * time.Second) // a device vouches for up to this long after work of its own
@@ -288,6 +329,10 @@ func TestIdleDevicesVouchWhileOnlyJobsWork(t *testing.T) {
 }
 
 func TestJobsOutlastACalendarThatIsBrieflyWrong(t *testing.T) {
+	faketime.Test(t, testJobsOutlastACalendarThatIsBrieflyWrong)
+}
+
+func testJobsOutlastACalendarThatIsBrieflyWrong(t *testing.T) {
 	cluster, alice, bob, _ := startForJobs(t, 1)
 	job := bob.job(bob.token(client.TokenSpec{}))
 	setCalendar := func(ahead time.Duration) {

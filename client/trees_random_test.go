@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/transfer"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A described entry is what diff compares, and what restore, put and get keep.
@@ -97,6 +98,7 @@ func startWithRandomRule(t *testing.T, r *rand.Rand) user {
 }
 
 func TestDiffAndRestoreAgreeWithRandomHistories(t *testing.T) {
+	skip.Slow(t)
 	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
 		alice := startWithRandomRule(t, r)
 		var views []*client.View
@@ -189,6 +191,7 @@ func (u user) checkCopy(what string, source, target, got describedTree, err erro
 }
 
 func TestPutAndGetAgreeWithRandomHistories(t *testing.T) {
+	skip.Slow(t)
 	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
 		alice, folder := startWithRandomRule(t, r), t.TempDir()
 		for round := range 6 {

@@ -8,11 +8,17 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestARevocationWaitsForNoWritersTurn(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testARevocationWaitsForNoWritersTurn)
+}
+
+func testARevocationWaitsForNoWritersTurn(t *testing.T) {
+	faketime.Parallel(t)
 	cluster := inproc.Start(t, 1, "alice", "mallory")
 	alice := as(t, cluster, "alice")
 	alice.apply(client.Mkdir("/keys", none))
@@ -47,6 +53,7 @@ func crowdIn(t *testing.T, dir string, writers int) (crowd []user) {
 // Only the order in the history counts, so a slow machine changes nothing: once a device
 // has joined the queue, each other one can be ahead of it once.
 func TestWritersOfAProtectedDirectoryTakeTurns(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("is about sizes, and takes half a minute of CPU under the race detector")
 	}
@@ -91,7 +98,11 @@ func TestWritersOfAProtectedDirectoryTakeTurns(t *testing.T) {
 
 // All but one are refused while they wait. Their places must not hold up the next writer.
 func TestAWriterWhoIsRefusedLeavesTheQueue(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAWriterWhoIsRefusedLeavesTheQueue)
+}
+
+func testAWriterWhoIsRefusedLeavesTheQueue(t *testing.T) {
+	faketime.Parallel(t)
 	crowd := crowdIn(t, "/p", 8)
 	for round := range 5 {
 		var running sync.WaitGroup

@@ -5,10 +5,15 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // Git puts each object into place with a link.
 func TestANewFileCanBeLinkedWhileAWalkerKeepsReadingBesideIt(t *testing.T) {
+	faketime.Test(t, testANewFileCanBeLinkedWhileAWalkerKeepsReadingBesideIt)
+}
+
+func testANewFileCanBeLinkedWhileAWalkerKeepsReadingBesideIt(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	old := client.Attr{ChangeTime: new(time.Now().Add(-time.Hour))}
 	alice.apply(client.Mkdir("/d", none), client.Write("/d/old", nil, old), alice.file("/d/tmp", ""))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
@@ -19,6 +20,10 @@ var walkSeeds = flag.Uint64("walk-seeds", 20, "trees in the random test of walke
 
 // A walker and a colleague change a leased tree at random. Even seeds have a partial lease, as the colleague has just written the tree.
 func TestAWalkerShowsEveryChangeUnderItsLease(t *testing.T) {
+	faketime.Test(t, testAWalkerShowsEveryChangeUnderItsLease)
+}
+
+func testAWalkerShowsEveryChangeUnderItsLease(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	for seed := range seeded.Seeds(t, *walkSeeds) {
 		cluster.CloseClient("bob") // After a recall it would go without leases for a while.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func (u user) visit(path string) client.Info {
@@ -17,6 +18,10 @@ func (u user) visit(path string) client.Info {
 }
 
 func TestAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
+	faketime.Test(t, testAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree)
+}
+
+func testAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	paths := bob.fill("/tree", 40, 30)
 	bob.apply(bob.file("/tree/top", "1"))
@@ -39,6 +44,10 @@ func TestAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
 }
 
 func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
+	faketime.Test(t, testAWalkerKeepsALeaseBesideAWriterAndSeesEverySave)
+}
+
+func testAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/old", "1"), alice.file("/d/own", "1"), alice.file("/d/log", ""))
 	round := 0
@@ -78,6 +87,10 @@ func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
 }
 
 func TestTheNextClientOnAHomeFetchesOnlyWhatHasChanged(t *testing.T) {
+	faketime.Test(t, testTheNextClientOnAHomeFetchesOnlyWhatHasChanged)
+}
+
+func testTheNextClientOnAHomeFetchesOnlyWhatHasChanged(t *testing.T) {
 	cluster, _, bob := start(t, 1)
 	paths := bob.fill("/tree", 20, 150)
 	bob.apply(bob.file("/tree/top", "1"))

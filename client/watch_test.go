@@ -8,9 +8,14 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func TestWatchReportsEachChangeBelowItsPath(t *testing.T) {
+	faketime.Test(t, testWatchReportsEachChangeBelowItsPath)
+}
+
+func testWatchReportsEachChangeBelowItsPath(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -51,7 +56,7 @@ func TestAWatcherSeesAWriteThroughANameThatIsGone(t *testing.T) {
 		"an old link": {"ln in/f other", "write other new; rm other"},
 		"a brief one": {"", "ln in/f other; write other new; rm other"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			_, alice, bob := start(t, 1)
 			alice.perform("mkdir .; mkdir in; write in/f old; " + steps[0])
 			watcher, err := bob.Watch(bob.ctx, "/docs/in")
@@ -71,7 +76,7 @@ func TestAWatcherSeesAWriteThroughANameThatIsGone(t *testing.T) {
 
 func TestWatchReportsWhatHappenedBeforeAChangeOfReaders(t *testing.T) {
 	for _, path := range []string{"/d/x", "/d", "/"} {
-		t.Run(path, func(t *testing.T) { watchAcrossChangesOfReaders(t, path) })
+		faketime.Run(t, path, func(t *testing.T) { watchAcrossChangesOfReaders(t, path) })
 	}
 }
 
@@ -106,6 +111,10 @@ func watchAcrossChangesOfReaders(t *testing.T, path string) {
 }
 
 func TestWatchReportsADirectoryThatReplacesSomethingInOneUpdate(t *testing.T) {
+	faketime.Test(t, testWatchReportsADirectoryThatReplacesSomethingInOneUpdate)
+}
+
+func testWatchReportsADirectoryThatReplacesSomethingInOneUpdate(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	ctx := t.Context()
 	alice.apply(alice.file("/file", "text"), client.Mkdir("/dir", client.Attr{}), client.Mkdir("/stays", client.Attr{}))
@@ -125,6 +134,10 @@ func TestWatchReportsADirectoryThatReplacesSomethingInOneUpdate(t *testing.T) {
 }
 
 func TestWatchGoesOnPastChangesInADirectoryThatHasSinceBecomeProtected(t *testing.T) {
+	faketime.Test(t, testWatchGoesOnPastChangesInADirectoryThatHasSinceBecomeProtected)
+}
+
+func testWatchGoesOnPastChangesInADirectoryThatHasSinceBecomeProtected(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	ctx := t.Context()
 	alice.apply(client.Mkdir("/d", client.Attr{}))
@@ -144,6 +157,10 @@ func TestWatchGoesOnPastChangesInADirectoryThatHasSinceBecomeProtected(t *testin
 }
 
 func TestWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected(t *testing.T) {
+	faketime.Test(t, testWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected)
+}
+
+func testWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	ctx := t.Context()
 	alice.apply(client.Mkdir("/d", client.Attr{}), alice.file("/d/x", "text"), client.Link("/d/x", "/d/y"))
@@ -159,6 +176,10 @@ func TestWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected(t *
 }
 
 func TestWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch(t *testing.T) {
+	faketime.Test(t, testWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch)
+}
+
+func testWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", client.Attr{}))
 	watcher, err := bob.Watch(t.Context(), "/")
@@ -172,6 +193,10 @@ func TestWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch(t *testing.T) 
 }
 
 func TestWatchReportsAWriteThroughAnOutsideLinkWhileADirectoryBecomesProtected(t *testing.T) {
+	faketime.Test(t, testWatchReportsAWriteThroughAnOutsideLinkWhileADirectoryBecomesProtected)
+}
+
+func testWatchReportsAWriteThroughAnOutsideLinkWhileADirectoryBecomesProtected(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	ctx := t.Context()
 	alice.apply(client.Mkdir("/top", client.Attr{}), client.Mkdir("/top/d", client.Attr{}), client.Mkdir("/top/sub", client.Attr{}))
@@ -203,7 +228,7 @@ func TestAWatcherReportsOnceWhatNoComparisonShows(t *testing.T) {
 		"a directory that is moved in":   {updates{{client.Rename("/tree", "/w/d/in"), ensure}}, "mkdir /w/d/in/sub", 0},
 		"a parent that is moved back":    {updates{{client.Rename("/w", "/x")}, {client.Rename("/x", "/w")}}, "rename /w", 1},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			_, alice, bob := start(t, 1)
 			alice.apply(client.Mkdir("/w", none), client.Mkdir("/w/d", none), client.Mkdir("/tree", none), client.Mkdir("/tree/sub", none), alice.file("/outside", "first"))
 			watcher, err := bob.Watch(bob.ctx, "/w/d")

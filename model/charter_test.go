@@ -1,6 +1,10 @@
 package model
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
 
 const (
 	noneJudged = "neither note is judged"
@@ -9,10 +13,12 @@ const (
 )
 
 func TestTheChartersRulesHold(t *testing.T) {
+	skip.Slow(t)
 	runAll(t, []search{{name: "three charters", file: "charter.pml"}})
 }
 
 func TestEachRuleOfTheCharterIsNeeded(t *testing.T) {
+	skip.Slow(t)
 	runAll(t, []search{
 		{name: "the root key signs", file: "charter.pml", settings: "ROOTED=0", violation: framed},
 		{name: "a note carries its charter", file: "charter.pml", settings: "CARRIED=0", violation: noneJudged},

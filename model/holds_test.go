@@ -1,6 +1,10 @@
 package model
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
 
 const (
 	reliedOn        = "a hold is relied on after its break has finished"
@@ -28,6 +32,7 @@ const (
 )
 
 func TestLeasesAndLocksHold(t *testing.T) {
+	skip.Slow(t)
 	runAll(t, []search{
 		{name: "the clock", file: "clock.pml"},
 		{name: "paths", file: "paths.pml"},
@@ -52,6 +57,7 @@ func TestLeasesAndLocksHoldWithinLargerBounds(t *testing.T) {
 }
 
 func TestEachRuleOfTheClockIsNeeded(t *testing.T) {
+	skip.Slow(t)
 	runAll(t, []search{
 		{name: "the margin", file: "clock.pml", settings: "MARGIN=0 REVOCATION=0", violation: reliedOn},
 		{name: "a resend starts no term", file: "clock.pml", settings: "FIRST_SIGNED=0 REVOCATION=0", violation: reliedOn},
@@ -74,6 +80,7 @@ func TestAsManyLiarsAsVouchersCutATermShort(t *testing.T) {
 }
 
 func TestEachRuleOfPathsIsNeeded(t *testing.T) {
+	skip.Slow(t)
 	const updates = "TAKES=0 LAST=5 "
 	runAll(t, []search{
 		{name: "leases above", file: "paths.pml", settings: updates + "ABOVE=0", violation: unmetLease},
@@ -91,6 +98,7 @@ func TestEachRuleOfPathsIsNeeded(t *testing.T) {
 }
 
 func TestEachRuleOfTheCacheIsNeeded(t *testing.T) {
+	skip.Slow(t)
 	const (
 		plain  = "FORKS=0 COPIES=0 NEW_KEYS=0 STRUCTURES=2 "
 		copies = "FORKS=0 NEW_KEYS=0 STRUCTURES=2 "
@@ -114,6 +122,7 @@ func TestEachRuleOfTheCacheIsNeeded(t *testing.T) {
 }
 
 func TestEachRuleOfLocksIsNeeded(t *testing.T) {
+	skip.Slow(t)
 	const plain = "FORKS=0 SECOND_OWNER=0 "
 	runAll(t, []search{
 		{name: "a process's own locks", file: "lock.pml", settings: "FORKS=0 ALICES_RENEWALS=0 OWN_LOCKS=0", violation: twoHolders},

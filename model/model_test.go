@@ -43,6 +43,7 @@ const (
 )
 
 func TestTheRulesHold(t *testing.T) {
+	skip.Slow(t)
 	runAll(t, []search{
 		{name: "one amendment", file: "vouch.pml", settings: "EPOCHS=5 AMENDMENTS=1"},
 		{name: "two amendments", file: "vouch.pml", settings: "EPOCHS=3 AMENDMENTS=2"},
@@ -65,6 +66,7 @@ func TestTheRulesHoldWithinLargerBounds(t *testing.T) {
 
 // These are sets of rules that the protocol once had, or that were proposed for it.
 func TestEarlierRulesFail(t *testing.T) {
+	skip.Slow(t)
 	const (
 		unplaced     = "PLACED=0 NEWCOMERS=0 "
 		vouchesAlone = unplaced + "HORIZONS=0 "
@@ -78,6 +80,7 @@ func TestEarlierRulesFail(t *testing.T) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
+	skip.Slow(t)
 	runAll(t, []search{
 		{name: "places", file: "vouch.pml", settings: "PLACED=0 NEWCOMERS=0", violation: fooledDevice},
 		{name: "the header before, for newcomers", file: "vouch.pml", settings: "AFTER=0", violation: fooledNewcomer},
@@ -97,6 +100,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 }
 
 func TestOtherRulesHoldToo(t *testing.T) {
+	skip.Slow(t)
 	runAll(t, []search{
 		{name: "places are not checked in a jump", file: "vouch.pml", settings: "IN_RANGE=0"},
 		{name: "a vouch's base in place of its policy", file: "vouch.pml", settings: "VOUCH_POLICY=0 VOUCH_BASE=1"},
@@ -105,6 +109,7 @@ func TestOtherRulesHoldToo(t *testing.T) {
 }
 
 func TestAMissedWitnessIsNoticed(t *testing.T) {
+	skip.Slow(t)
 	runAll(t, []search{
 		{name: "no horizons", file: "vouch.pml", settings: "HORIZONS=0", unreached: []string{"a jump to a horizon after an amendment"}},
 	})

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // backUp and restore work on the cluster "c" as an operator would.
@@ -24,6 +26,7 @@ func (s shell) shows(got string, words ...string) {
 }
 
 func TestRecoveryFromABackup(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --users alice,bob,carol,dave; echo 1 | bob put - /kept; echo 1 | bob put - /both; echo 1 | bob put - /gone
 		carol ls /; alice group add release bob carol;` + backUp + `
@@ -59,6 +62,7 @@ func TestRecoveryFromABackup(t *testing.T) {
 }
 
 func TestRecoveryKeepsAColleaguesNewerFile(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; echo original | alice put - /f;" + backUp + `
 		bob mv /f /f~; echo bob | bob put - /f; bob rm /f~;` + restore + `
@@ -68,6 +72,7 @@ func TestRecoveryKeepsAColleaguesNewerFile(t *testing.T) {
 }
 
 func TestTheNewestCutOffVersionWinsWhoeverRecoversFirst(t *testing.T) {
+	skip.Slow(t)
 	for _, order := range [][2]string{{"bob", "carol"}, {"carol", "bob"}} {
 		t.Run(order[0]+" first", func(t *testing.T) {
 			s := newShell(t)
@@ -82,6 +87,7 @@ func TestTheNewestCutOffVersionWinsWhoeverRecoversFirst(t *testing.T) {
 
 // Alice's version is the older by the clock, but Bob never saw it.
 func TestRecoveryKeepsWhatTheOtherSideOfAForkSaved(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --hostile --nodes 1; echo 0 | alice put - /plan; echo 0 | alice put - /old; forkguard dev attack c fork bob
 		echo alice | alice put - /plan; echo alice | alice put - /old; echo bob | bob put - /plan; bob rm /old
@@ -91,6 +97,7 @@ func TestRecoveryKeepsWhatTheOtherSideOfAForkSaved(t *testing.T) {
 }
 
 func TestARevokedAdministratorEndsNoAlarm(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; alice user admin carol yes; carol ls /;" + backUp + "alice revoke carol; bob ls /;" + restore)
 	s.exits(1, "mv c/root-key safe; carol resume $(carol resume)", "needs a root key")
@@ -103,6 +110,7 @@ func TestARevokedAdministratorEndsNoAlarm(t *testing.T) {
 }
 
 func TestARevocationThatTheAdministratorMissedHoldsRecoveryUp(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1 --users alice,bob,carol,dave; alice user admin carol yes;" + backUp + "alice revoke dave; bob ls /;" + restore)
 	s.ok("carol resume $(carol resume)")
@@ -113,6 +121,7 @@ func TestARevocationThatTheAdministratorMissedHoldsRecoveryUp(t *testing.T) {
 
 // The backup's early history has expired, and a revocation was cut off.
 func TestResumingFromABackupThatCannotAllBeAudited(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1 --users alice,bob,carol,dave; alice user admin dave yes; alice retention 1s; echo kept | alice put - /f
 		after=$(alice resume | cut -d: -f1)
@@ -129,12 +138,14 @@ func TestResumingFromABackupThatCannotAllBeAudited(t *testing.T) {
 }
 
 func TestResumingKeepsWhatAnotherAdministratorDidMeanwhile(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; alice user admin carol yes;" + backUp + "alice mkdir /lost;" + restore + "carol group add release bob")
 	s.prints("alice resume $(alice resume) >&2; bob group list | grep -c 'release.*bob'", "1\n")
 }
 
 func TestListenersFindAForkAndRecover(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --hostile; echo shared | alice put - /f; bob cat /f; carol cat /f
 		bob settings on-alarm 'forkguard evidence "$FORKGUARD_EVIDENCE" >'$PWD/proof`)
@@ -158,12 +169,14 @@ func TestListenersFindAForkAndRecover(t *testing.T) {
 }
 
 func TestADeviceKeptOnTheOldBranchLearnsItFromANote(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --hostile; bob ls /; forkguard dev attack c fork bob; bob mkdir /b; alice resume $(alice resume); bob ls /")
 	s.exits(4, "alice note | bob compare -", "ALARM")
 }
 
 func TestAuditNamesWhoSignedAndWhoVouched(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --hostile --users alice,bob,carol,dave; echo x | alice put - /f
 		alice mkdir /keys; alice rule set /keys --writers alice,bob --protected; echo 1 | alice put - /keys/k; echo 2 | alice put - /keys/k`)
@@ -183,6 +196,7 @@ func TestAuditNamesWhoSignedAndWhoVouched(t *testing.T) {
 }
 
 func TestAuditFollows(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --hostile; echo 1 | alice put - /f; echo 2 | alice put - /f")
 	s.exits(4, `bob audit --follow >out & until grep -qs true: out; do sleep 0.05; done
@@ -190,6 +204,7 @@ func TestAuditFollows(t *testing.T) {
 }
 
 func TestNoNodeHoldsANameOrContents(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c; echo quixotic-contents | alice put - /quixotic-dir/quixotic-name
 		yes quixotic-bulk | head -c 3000000 >big || true; bob put big /quixotic-dir/quixotic-big; carol cat /quixotic-dir/quixotic-name
@@ -199,6 +214,7 @@ func TestNoNodeHoldsANameOrContents(t *testing.T) {
 }
 
 func TestRecoveryExposesNothingThatARuleHid(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; alice mkdir /old; alice rule set /old --readers bob,carol;" + backUp + `
 		alice rule set /old --readers bob; alice mkdir /new; alice rule set /new --readers bob
@@ -213,6 +229,7 @@ func TestRecoveryExposesNothingThatARuleHid(t *testing.T) {
 }
 
 func TestSwappingNotesThroughFaultsRaisesNoAlarm(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c")
 	const listen = "exec forkguard listen 127.0.0.1:0 --swap-every 20ms --home c/users/"
@@ -230,6 +247,7 @@ func TestSwappingNotesThroughFaultsRaisesNoAlarm(t *testing.T) {
 }
 
 func TestOnAlarmIsStartedOnlyByTheCommandThatRaisesTheAlarm(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; bob settings on-alarm 'echo told >>'$PWD/told;" + backUp + "bob mkdir /lost;" + restore)
 	for _, command := range []string{"ls /", "ls /", "mkdir /d", "status"} {

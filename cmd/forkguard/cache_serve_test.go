@@ -14,6 +14,7 @@ func (s shell) serveCache(user, flags string) string {
 }
 
 func TestCacheServeAdmitsOnlyItsOwn(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1", "curl")
 	s.ok("echo 0123456789abcdef >secret")
 	url := s.serveCache("bob", "--listen 127.0.0.1:0 --secret-file secret")
@@ -23,6 +24,7 @@ func TestCacheServeAdmitsOnlyItsOwn(t *testing.T) {
 
 // Bob builds, and Carol then gets his results, changes something, and hears no complaint.
 func TestCacheServeWithRealTools(t *testing.T) {
+	skip.Slow(t)
 	for _, tool := range []struct{ name, probe, setup, build, change, hit string }{
 		{
 			name:   "ccache",
@@ -70,6 +72,7 @@ sccache --start-server; sccache gcc -c a.c; sccache gcc -c b.c; sccache --show-s
 
 // Bazel leaves a directory in the cache, and needs it only after everything has been evicted.
 func TestBazelFetchesLateWhatWasEvicted(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1", "bazel")
 	s.skipUnless("bazel", bazelIsOffline)
 	s.ok(`mkdir project; cd project; touch WORKSPACE

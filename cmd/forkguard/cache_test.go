@@ -39,6 +39,7 @@ const goBuild = `build() {
 `
 
 func TestGoCache(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--hostile --users alice,bob,carol,dave")
 	s.prints(goModule+goBuild+"build bob 2>&1", "12\n")
 	s.prints(goBuild+"build carol 2>&1", "0\n")
@@ -55,6 +56,7 @@ func TestGoCache(t *testing.T) {
 }
 
 func TestNoRuleStaysInsideANewCache(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; carol mkdir /cache; carol mkdir /cache/cache-entries
 		alice rule set /cache/cache-entries --writers everyone`)
@@ -64,6 +66,7 @@ func TestNoRuleStaysInsideANewCache(t *testing.T) {
 }
 
 func TestACacheKeepsItsDirectorysReadersAndProtection(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; alice mkdir /cache; alice rule set /cache --readers bob,carol --protected
 		alice cache create /cache --writers bob`)
@@ -72,6 +75,7 @@ func TestACacheKeepsItsDirectorysReadersAndProtection(t *testing.T) {
 }
 
 func TestSlipsMakeNoOpenCacheUnnoticed(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1")
 	s.exits(2, "alice cache create / --writers bob", "below the root")
 	s.exits(2, "alice cache create /other --writers ''", "must name somebody")
@@ -80,6 +84,7 @@ func TestSlipsMakeNoOpenCacheUnnoticed(t *testing.T) {
 }
 
 func TestTheTenCommands(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	page, err := os.ReadFile("../../docs/caches.md")
 	if err != nil {
@@ -103,12 +108,14 @@ func TestTheTenCommands(t *testing.T) {
 
 // A CI machine that keeps its home has only local hits.
 func TestGoUploadsAgainWhatWasEvicted(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1")
 	s.prints(goModule+goBuild+`build bob; bob rm -r /cache/cache-entries
 touch -d '2 hours ago' c/users/bob/go-cache/*/*; build bob; build carol`, "12\n0\n0\n")
 }
 
 func TestGoGoesOnWithoutServers(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1")
 	s.ok(goModule + "forkguard dev fault c pause 0")
 	s.prints(goBuild+"build bob ./... 1s 2>said; grep -c 'going on with misses' said", "12\n1\n")
@@ -117,6 +124,7 @@ func TestGoGoesOnWithoutServers(t *testing.T) {
 
 // Each command's cache is run by whichever holds the home, and that one often ends first.
 func TestGoCommandsShareAHome(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1")
 	const together = `for i in $(seq 12); do build %s ./p$i >out$i 2>&1 & jobs+=($!); done
 for job in ${jobs[@]}; do wait $job; done; cat out* | sort | uniq -c | tr -s ' '`
@@ -125,6 +133,7 @@ for job in ${jobs[@]}; do wait $job; done; cat out* | sort | uniq -c | tr -s ' '
 }
 
 func TestGoOutlivesTheHomesHolder(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1")
 	s.ok(goModule + goBuild + "build bob")
 	// A holder that is stopped costs misses. One that is killed costs nothing.
@@ -141,6 +150,7 @@ grep -c DiskPath answers`, "0\n1\n1\n2\n")
 
 // A go command that never rests would otherwise keep a server from starting.
 func TestGoGivesTheHomeToACommandThatStays(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1")
 	get := `{"ID":1,"Command":"get","ActionID":"` + strings.Repeat("A", 43) + `="}`
 	s.ok(`touch answers
@@ -151,6 +161,7 @@ wait $build; kill $server; wait $server`)
 }
 
 func TestGoCacheRefusesMalformedRequests(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1")
 	put := `{"ID":1,"Command":"put","BodySize":6,"ActionID":"` + strings.Repeat("A", 43) + `="}`
 	s.exits(1, "echo nonsense | bob cache go /cache", "malformed request")
@@ -162,6 +173,7 @@ func TestGoCacheRefusesMalformedRequests(t *testing.T) {
 }
 
 func TestGoCommandsShareAJob(t *testing.T) {
+	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1")
 	const together = `export FORKGUARD_TOKEN=$(bob token create %s /cache)
 for i in $(seq 12); do build empty ./p$i >out$i 2>&1 & jobs+=($!); done

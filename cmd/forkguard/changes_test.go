@@ -3,9 +3,12 @@ package main
 import (
 	"syscall"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestWatchPrintsChangesUntilSignalled(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1")
 	watch := s.background("exec forkguard --home c/users/bob watch /docs >changes 2>log")

@@ -7,9 +7,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestFaults(t *testing.T) {
+	skip.Slow(t)
 	for _, fault := range []string{"kill", "pause", "cut", "wipe"} {
 		t.Run(fault, func(t *testing.T) {
 			s := newShell(t)
@@ -21,6 +24,7 @@ func TestFaults(t *testing.T) {
 }
 
 func TestNoAnswer(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c; echo one | alice put - /f; for n in 0 1 2; do forkguard dev fault c cut $n; done")
 	s.exits(3, "alice --timeout 500ms cat /f", "no answer")
@@ -29,6 +33,7 @@ func TestNoAnswer(t *testing.T) {
 }
 
 func TestUpSurvivesScripts(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c; echo kept | alice put - /f")
 	s.prints("kill -9 $(cat c/nodes/*/pid); forkguard dev up c; bob cat /f", "kept\n")
@@ -45,6 +50,7 @@ func TestUpSurvivesScripts(t *testing.T) {
 
 // With one of three down, another can be restarted. After a crash it has to wait.
 func TestANodeSaysWhomItWaitsFor(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	const words = `'not voting yet: nodes \[2\] do not answer.*start them'`
 	s.ok(`forkguard dev up c; echo kept | alice put - /f; forkguard dev fault c wipe 2; echo two | bob put - /g
@@ -58,6 +64,7 @@ func TestANodeSaysWhomItWaitsFor(t *testing.T) {
 }
 
 func TestRestoredDisksAreCaught(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c; echo old | alice put - /f
 		forkguard dev down c; cp -a c/nodes backup
@@ -72,6 +79,7 @@ func TestRestoredDisksAreCaught(t *testing.T) {
 }
 
 func TestForkIsCaughtWithoutServers(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c; echo shared | alice put - /f; bob cat /f
 		forkguard dev down c; cp -a c other
@@ -86,6 +94,7 @@ func TestForkIsCaughtWithoutServers(t *testing.T) {
 }
 
 func TestHonestNotesAgreeWithoutServers(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c; bob ls /; for i in $(seq 20); do echo $i | alice put - /f; done; forkguard dev down c
 		alice --timeout 1h note >a; bob note >b; carol note >never-used`)
@@ -106,6 +115,7 @@ func freeAddr(t *testing.T) string {
 }
 
 func TestNodesWithoutDev(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	var addrs []string
 	for n := range 3 {
@@ -123,6 +133,7 @@ func TestNodesWithoutDev(t *testing.T) {
 }
 
 func TestServeAlone(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	server := s.background("exec forkguard serve server --addr " + freeAddr(t))
 	s.ok("until test -s server/genesis; do sleep 0.05; done; echo alone | forkguard put - /f")
@@ -135,6 +146,7 @@ func TestServeAlone(t *testing.T) {
 }
 
 func TestNewcomerIsToldWhatToDo(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.exits(1, "forkguard ls /", "forkguard join", "--home")
 	s.exits(1, "forkguard init --user ada; forkguard ls /", "forkguard join")
@@ -143,6 +155,7 @@ func TestNewcomerIsToldWhatToDo(t *testing.T) {
 }
 
 func TestOneNodeIsReplacedByAnother(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	addr, monitor := freeAddr(t), freeAddr(t)
 	s.ok("forkguard node init old --addr " + freeAddr(t) + " >name; forkguard found -o old/genesis $(cat name)")
@@ -159,6 +172,7 @@ func TestOneNodeIsReplacedByAnother(t *testing.T) {
 }
 
 func TestARemovedNodeCanBeStoppedAtOnce(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard node init old --addr " + freeAddr(t) + " >name; forkguard found -o old/genesis $(cat name)")
 	old := s.background("exec forkguard node run old --listen $(cut -d@ -f2 name)")
@@ -174,6 +188,7 @@ func TestARemovedNodeCanBeStoppedAtOnce(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.prints("mkdir tmp; TMPDIR=$PWD/tmp forkguard demo >&2; ls tmp", "")
 }

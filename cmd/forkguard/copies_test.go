@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
 
 func TestCopiedHomesAndNotesWithNoServer(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1 --hostile; echo old | alice put - /f; bob cat /f; carol cat /f
 		cp -a c/users/bob twin; mv c/users/carol old; cp -a old c/users/carol

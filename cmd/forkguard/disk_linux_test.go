@@ -20,6 +20,7 @@ func (s shell) smallDisk(name string) {
 }
 
 func TestFullDiskOfAClient(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.smallDisk("c/users")
 	s.ok("forkguard dev up c --nodes 1; echo kept | alice put - /f; ! cat /dev/zero >c/users/fill")
@@ -28,6 +29,7 @@ func TestFullDiskOfAClient(t *testing.T) {
 }
 
 func TestAnAlarmSurvivesAFullDisk(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.smallDisk("small")
 	s.ok(`forkguard dev up c --hostile; mv c/users/bob small; ln -s $PWD/small/bob c/users/bob
@@ -42,6 +44,7 @@ func TestAnAlarmSurvivesAFullDisk(t *testing.T) {
 
 // The listener holds the home, as a mount does, and runs the other commands on its client.
 func TestALongRunningClientResumesWhenThereIsRoom(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.smallDisk("small")
 	s.ok("forkguard dev up c --nodes 1; mv c/users/bob small; ln -s $PWD/small/bob c/users/bob; head -c 60000 /dev/urandom >data")
@@ -56,6 +59,7 @@ func TestALongRunningClientResumesWhenThereIsRoom(t *testing.T) {
 }
 
 func TestFullDiskOfAServer(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.smallDisk("c/nodes/0/data")
 	s.ok("forkguard dev up c --nodes 1; echo kept | alice put - /f")
@@ -84,6 +88,7 @@ const jam = `saves() { for ((i = 0; ; i++)); do
 	touch stop; wait $a; wait $b`
 
 func TestDisksThatFillAgainAndAgain(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	for _, n := range "012" {
 		s.smallDisk("c/nodes/" + string(n) + "/data")
@@ -97,6 +102,7 @@ func TestDisksThatFillAgainAndAgain(t *testing.T) {
 }
 
 func TestBackupToAFullDisk(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.smallDisk("backup")
 	const backup = "forkguard node backup --genesis c/genesis c/nodes/0 backup"

@@ -9,9 +9,11 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestANoteUnderOtherRootKeysIsJudgedOnlyOnItsAuthorsWord(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	source := fx.Must(device.ParseNote(s.ok("forkguard dev up c --nodes 1 >/dev/null; bob ls / && bob note")))
 	root, node := fx.Key("other root"), fx.Key("other node")

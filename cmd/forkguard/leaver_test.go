@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
 
 func TestANewcomerUnderALeaversName(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	const asks = newcomer + `asks() { forkguard --home $2 join --user $1 --device $2 $(alice invite) >request 2>said; heard said >prints; }
 `

@@ -1,9 +1,14 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
 
 // So deep in the tree, a few hundred changes are too much for one update.
 func TestCommandsSplitWhatIsTooMuchForOneUpdate(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1
 		deep=$(printf '/d%.0s' $(seq 240)); echo $deep >deep

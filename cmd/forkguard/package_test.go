@@ -3,10 +3,13 @@ package main
 import (
 	"path/filepath"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The scripts run with their paths moved into the test's folder, and with stand-ins for the commands that change a system.
 func TestOnlyAPurgeOfThePackageDisablesTheNode(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	scripts, err := filepath.Abs("../../deploy/debian")
 	if err != nil {
@@ -24,6 +27,7 @@ func TestOnlyAPurgeOfThePackageDisablesTheNode(t *testing.T) {
 
 // The program clears away a dead mount by itself, after it has noted that mount's covers.
 func TestTheMountsUnitDetachesNoMount(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	unit, err := filepath.Abs("../../deploy/forkguard-mount.service")
 	if err != nil {

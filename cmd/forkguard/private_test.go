@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
 
 func TestAFirstImportIsMadePrivateAfterwards(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; mkdir -p files/keys files/old; echo secret | tee files/keys/k >files/old/k; echo open >files/f
 		alice put -r files /; alice snapshot add first`)
@@ -21,6 +26,7 @@ func TestAFirstImportIsMadePrivateAfterwards(t *testing.T) {
 }
 
 func TestTheDocumentedStepsOfAFirstImportExposeNothing(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; mkdir -p files/keys/old; echo secret >files/keys/old/k; echo open >files/f
 		alice group add release; alice mkdir -p /keys; alice rule set /keys --readers @release --writers @release,alice --protected

@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
 
 func TestRepeatingAnAdministrativeCommandChangesNothing(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; alice mkdir /docs")
 	const policy = "alice user list; alice rule list"

@@ -4,12 +4,15 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // foundOne makes a file system whose node never runs, with its administrator's home in "h".
 const foundOne = "forkguard --home h found --user ada $(forkguard node init n --addr 127.0.0.1:1)"
 
 func TestFoundingSaysWhereTheRootKeysAre(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.exits(1, foundOne+" --root-key h/root", "is in the home")
 	s.exits(0, "FORKGUARD_ROOT_PASSPHRASE=sesame "+foundOne, "h.root-key", "h.recovery-key", "MOVE IT")
@@ -18,6 +21,7 @@ func TestFoundingSaysWhereTheRootKeysAre(t *testing.T) {
 }
 
 func TestAtATerminalTheRootKeyGetsAPassphraseAndTheRecoveryKeyNoFile(t *testing.T) {
+	skip.Slow(t)
 	if _, err := exec.LookPath("script"); err != nil {
 		t.Skip("there is no script program to make a terminal with")
 	}
@@ -32,6 +36,7 @@ func TestAtATerminalTheRootKeyGetsAPassphraseAndTheRecoveryKeyNoFile(t *testing.
 }
 
 func TestARequestGoesToARootKeyThatIsElsewhere(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; mkdir vault; mv c/root-key vault")
 	s.exits(1, "alice user admin bob yes >request", "needs a root key", "root-key", `NEW  device "bob/dev"`)
@@ -46,6 +51,7 @@ func TestARequestGoesToARootKeyThatIsElsewhere(t *testing.T) {
 }
 
 func TestAddingAndReplacingRootKeys(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; echo 1 | bob put - /f")
 	s.exits(1, "alice root add usb c/users/alice/usb", "is in the home")
@@ -60,6 +66,7 @@ func TestAddingAndReplacingRootKeys(t *testing.T) {
 
 // The process that holds the home never sees the root key or its passphrase.
 func TestAGuestSignsForItsHost(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; FORKGUARD_ROOT_PASSPHRASE=sesame alice root replace root locked --root-key c/recovery-key
 		forkguard --home phone join --user alice --device phone $(alice invite) >request 2>said`)
@@ -73,6 +80,7 @@ func TestAGuestSignsForItsHost(t *testing.T) {
 }
 
 func TestANewHomeTakesOverWithTheRecoveryKey(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; alice mkdir /keys; alice rule set /keys --readers alice; echo secret | alice put - /keys/k
 		bob ls /; mv c/users/alice stolen; forkguard join --user alice --device new $(bob invite)`)

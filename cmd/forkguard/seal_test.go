@@ -1,11 +1,16 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
 
 var reportingCommands = []string{"cat /f", "cat /missing", "ls /", "stat /f", "log /f", "get /f got", "get -r / got", "rm /missing", "mkdir /d"}
 
 // Bob is on a fork whose servers never order his seals.
 func TestWhateverACommandReportsItsNoteProvesTheFork(t *testing.T) {
+	skip.Slow(t)
 	for _, command := range reportingCommands {
 		t.Run(command, func(t *testing.T) {
 			s := newShell(t)
@@ -18,6 +23,7 @@ func TestWhateverACommandReportsItsNoteProvesTheFork(t *testing.T) {
 }
 
 func TestANoteProvesTheForkThoughTheHostThatGaveTheAnswerIsKilled(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob cat /f")
 	s.background("echo $$ >host.pid; exec forkguard --home c/users/bob listen 127.0.0.1:0 2>bob.log")
@@ -28,6 +34,7 @@ func TestANoteProvesTheForkThoughTheHostThatGaveTheAnswerIsKilled(t *testing.T) 
 }
 
 func TestWithSealAlwaysACommandReportsNothingBeforeItsSeal(t *testing.T) {
+	skip.Slow(t)
 	for name, host := range map[string]bool{"alone": false, "through a host": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newShell(t)
@@ -48,6 +55,7 @@ func TestWithSealAlwaysACommandReportsNothingBeforeItsSeal(t *testing.T) {
 }
 
 func TestExitZeroMeansThatANoteSettlesAComparison(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob cat /f")
 	s.background("exec forkguard --home c/users/bob listen 127.0.0.1:0 2>bob.log")
@@ -57,6 +65,7 @@ func TestExitZeroMeansThatANoteSettlesAComparison(t *testing.T) {
 }
 
 func TestTheSealSetting(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1")
 	s.prints("bob settings | grep seal; bob settings seal auto; bob settings | grep seal; bob mkdir /d", "seal auto\nseal auto\n")
@@ -65,6 +74,7 @@ func TestTheSealSetting(t *testing.T) {
 }
 
 func TestTheLeasesSetting(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1")
 	s.prints("bob settings | grep leases; bob settings leases no; bob settings | grep leases", "leases yes\nleases no\n")
@@ -72,6 +82,7 @@ func TestTheLeasesSetting(t *testing.T) {
 }
 
 func TestReadsAreSyncedUnlessASettingSaysOtherwise(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1")
 	s.prints("bob settings | grep sync; bob settings sync saves; bob settings | grep sync", "sync reads\nsync saves\n")
@@ -79,6 +90,7 @@ func TestReadsAreSyncedUnlessASettingSaysOtherwise(t *testing.T) {
 
 // The original's saves end the copy's pins on the other side, so the copy must leave a mark of its own.
 func TestACopiedHomeThatOnlyReadsProvesItsForkInASmallTeam(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob mkdir /d; cp -a c/users/bob copy")
 	s.prints("forkguard dev attack c fork bob; echo new | alice put - /f; forkguard --home copy cat /f; forkguard dev attack c --stop >&2", "old\n")

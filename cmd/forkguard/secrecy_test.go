@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
 
 func TestAHomeHoldsNoNamesOrContentsInTheClear(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; word=xyzzy-plugh
 		mkdir -p src/$word; echo $word >src/$word/$word; ln -s $word src/link; seq -f "$word %g" 100000 >src/big

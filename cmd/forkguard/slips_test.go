@@ -9,6 +9,7 @@ import (
 )
 
 func TestARetentionInMonthsOrMinutesIsRefusedAndAShorterOneSaysWhatExpires(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1")
 	for _, period := range []string{"6m", "6M", "1.5m"} {
@@ -21,6 +22,7 @@ func TestARetentionInMonthsOrMinutesIsRefusedAndAShorterOneSaysWhatExpires(t *te
 }
 
 func TestWhoeverIsTakenOutOfTheReadersIsNoWriter(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; alice group add staff bob carol; alice group add one bob
 		for d in named group all outer wider; do alice mkdir /$d; done
@@ -36,6 +38,7 @@ func TestWhoeverIsTakenOutOfTheReadersIsNoWriter(t *testing.T) {
 }
 
 func TestInvitationsRequestsAndNotesAreReadFromMails(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(newcomer + `forkguard dev up c --nodes 1; alice invite >invitation
 		mail() { echo 'Hello,'; echo; fold -w 60 | sed 's/^/> /; s/$/\r/'; printf '\n-- \nDave\n'; }
@@ -50,6 +53,7 @@ func TestInvitationsRequestsAndNotesAreReadFromMails(t *testing.T) {
 }
 
 func TestErrorsHaveNoEscapedLineBreaksOfOurOwn(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.exits(2, "forkguard stauts", "did you mean stat or status?")
 	s.exits(2, "forkguard rule lst", "did you mean list")
@@ -62,6 +66,7 @@ func TestErrorsHaveNoEscapedLineBreaksOfOurOwn(t *testing.T) {
 
 // This holds where there is no pwsh to run the script.
 func TestThePowerShellScriptHasNothingThatEvaluates(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard completion powershell >tab.ps1; grep -q '^Register-ArgumentCompleter -Native -CommandName forkguard' tab.ps1`)
 	s.ok(`grep -qF '& $Program __complete @Arguments' tab.ps1; test $(grep -c '&' tab.ps1) = 1`)
@@ -71,6 +76,7 @@ func TestThePowerShellScriptHasNothingThatEvaluates(t *testing.T) {
 }
 
 func TestPowerShellCompletesAndEvaluatesNothing(t *testing.T) {
+	skip.Slow(t)
 	if _, err := exec.LookPath("pwsh"); err != nil {
 		skip.Loudly(t, "completion in PowerShell", "that takes the program pwsh")
 	}
@@ -90,6 +96,7 @@ END`)
 }
 
 func TestComparingOnesOwnNoteIsNoAssurance(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; alice ls /; bob ls /; alice note >hers; bob note >his")
 	s.exits(0, "alice compare hers", "own key")

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestTheFlagsOfASync(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; mkdir -p src/d; echo 1 >src/a; echo 2 >src/d/b; echo 3 >src/x,y.o
 		alice put -r src /t; bob get -r /t out; touch -r src stamp; rm -r src/d src/x,y.o; echo 4 >src/a; echo 5 >'src/new
@@ -27,6 +30,7 @@ line'; touch -r stamp src`)
 }
 
 func TestEveryListHasAFormInJSON(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; alice mkdir /empty; alice snapshot add s; alice group add none; alice cache create /cache --writers bob
 		alice mkdir /d; echo text | alice put - /d/$(printf 'a"\377')`)
@@ -60,6 +64,7 @@ func TestEveryListHasAFormInJSON(t *testing.T) {
 }
 
 func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; mkdir src; touch src/.env src/a.o src/keep.o "src/$(printf 'cafe\314\201')"
 		echo photo | alice put - /t/uploads/photo; alice put -r --exclude '*' src /t

@@ -15,6 +15,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/mounttest"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // An oddDisk is the folder "real", shown as "odd" with the habits of a stick or a share.
@@ -99,6 +100,7 @@ func (d *oddDisk) Fsync(c <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 }
 
 func TestGetOntoAStick(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.oddDisk(&oddDisk{isStick: true})
 	s.ok(`forkguard dev up c --nodes 1; mkdir -p src/sub; echo run >src/sub/tool; chmod 755 src/sub/tool; echo key >src/private; chmod 600 src/private
@@ -115,6 +117,7 @@ func TestGetOntoAStick(t *testing.T) {
 }
 
 func TestAGetDeletesNoFileThatAStickSpellsDifferently(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.oddDisk(&oddDisk{isStick: true})
 	s.ok("forkguard dev up c --nodes 1; mkdir -p src/Sub; echo upper >src/Sub/Makefile; alice put -r src /src; bob get -r /src odd/out; touch real/out/extra")
@@ -123,6 +126,7 @@ func TestAGetDeletesNoFileThatAStickSpellsDifferently(t *testing.T) {
 }
 
 func TestOurOwnWaitsAreNotBlamedOnTheServers(t *testing.T) {
+	skip.Slow(t)
 	const timeout, stall = "--timeout 4s", 6 * time.Second
 	s := newShell(t)
 	disk := new(oddDisk)
@@ -143,6 +147,7 @@ func TestOurOwnWaitsAreNotBlamedOnTheServers(t *testing.T) {
 }
 
 func TestATransferEntersNeitherAMountNorItsOwnOutput(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	mounttest.NeedFUSE(t)
 	s.ok("forkguard dev up c --nodes 1; mkdir -p pat/team; echo plan >pat/plan; echo text | alice put - /docs/f; echo bob | bob put - /old/team/docs/f")
@@ -158,6 +163,7 @@ func TestATransferEntersNeitherAMountNorItsOwnOutput(t *testing.T) {
 }
 
 func TestTheHomeLeavesRoomOnASmallDisk(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.smallDisk("small") // of 100 MB
 	s.ok(`forkguard dev up c --nodes 1; mv c/users/bob small; ln -s $PWD/small/bob c/users/bob

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var installed = flag.String("installed", "", "run the tutorial with the `program` at this absolute path, and not with a new release build")
@@ -25,6 +27,7 @@ var stepBlocks = regexp.MustCompile("(?s)```sh\n(.*?)```\n(?:\n```text\n(.*?)```
 // TestTutorial runs the commands of docs/tutorial.md in one shell, as a reader would,
 // and compares what each block prints with what the page shows.
 func TestTutorial(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.useReleaseBuild()
 	steps := readTutorial(t)

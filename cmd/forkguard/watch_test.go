@@ -61,6 +61,7 @@ func (s shell) browse(url, name string) string {
 }
 
 func TestWebPage(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c; echo 1 | bob put - /docs/plan.txt; echo 2 | carol put - '/<img src=x>'; bob note | alice compare -
 		forkguard dev down c; cp -a c other; forkguard dev up c`)
@@ -92,6 +93,7 @@ func TestWebPage(t *testing.T) {
 }
 
 func TestGuestsOfAProcessThatStays(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; mkdir -p sub/tree; head -c 3000000 /dev/urandom >sub/tree/big")
 	host := s.background("exec forkguard --home c/users/alice web >host.url")
@@ -122,6 +124,7 @@ func (s *shell) awaitRefill(monitor string) {
 }
 
 func TestMetricsAndHealth(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; echo x | bob put - /f")
 	s.holds(s.ok("bob cluster status"), `0 +127[.\d]+:\d+ +ready +leader`)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 const modelCapacity = 200 // calls a second
@@ -113,6 +114,7 @@ func TestALastingOverloadIsShed(t *testing.T) {
 
 // The cluster goes on with a call whose caller has given up, as it does with a signed update.
 func TestAnOverloadWithDeadlinesKeepsItsGoodput(t *testing.T) {
+	skip.Slow(t)
 	const seconds = 20
 	for _, limit := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second, time.Minute} {
 		for _, times := range []int{2, 3, 10} {

@@ -4,6 +4,8 @@ import (
 	"flag"
 	"strings"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // -deep checks the claims with more devices, operations and epochs. It is off because it takes minutes and some GB.
@@ -200,11 +202,20 @@ func longWalks(walks int) (scopes []scope) {
 	return scopes
 }
 
-func TestHostileServersHideNothingAndEachRuleIsNeeded(t *testing.T) { runAll(t, hostileScopes) }
+func TestHostileServersHideNothingAndEachRuleIsNeeded(t *testing.T) {
+	skip.Slow(t)
+	runAll(t, hostileScopes)
+}
 
-func TestHonestServersAreNeverBlamedAndEachRuleIsNeeded(t *testing.T) { runAll(t, honestScopes) }
+func TestHonestServersAreNeverBlamedAndEachRuleIsNeeded(t *testing.T) {
+	skip.Slow(t)
+	runAll(t, honestScopes)
+}
 
-func TestTheRulesHoldOnLongWalks(t *testing.T) { runAll(t, longWalks(2000)) }
+func TestTheRulesHoldOnLongWalks(t *testing.T) {
+	skip.Slow(t)
+	runAll(t, longWalks(2000))
+}
 
 func TestTheRulesHoldWithinLargerBounds(t *testing.T) {
 	if !*deep {

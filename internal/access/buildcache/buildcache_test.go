@@ -21,6 +21,7 @@ import (
 	"forkguard.dev/forkguard/internal/access/buildcache"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A cache is /cache on a cluster of its own. Bob may write it, and Carol may read it.
@@ -220,6 +221,7 @@ func TestJobsCanTrimAtOnce(t *testing.T) {
 }
 
 func TestSilentServersCostOneWait(t *testing.T) {
+	skip.Slow(t)
 	const patience = 2 * time.Second
 	c := newCache(t, 1, 1<<30)
 	server := c.serve("bob", patience)
@@ -272,6 +274,7 @@ func TestASlowLinkIsNotSilence(t *testing.T) {
 // Each node is stopped in turn, under load. A hit must be whole and right, and
 // each entry that was acknowledged must be there at the end.
 func TestFaultsCauseNoWrongHit(t *testing.T) {
+	skip.Slow(t)
 	c := newCache(t, 3, 1<<40)
 	bob := c.serve("bob", time.Second).URL
 	carol := c.serve("carol", time.Second).URL

@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/access/buildcache"
 	"forkguard.dev/forkguard/internal/lab/bench"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 const indexedEntries = 1000
@@ -57,6 +58,7 @@ func TestAListingGivesHitsButNoMisses(t *testing.T) {
 }
 
 func TestHitsOverHTTPStayFreshOnceListed(t *testing.T) {
+	skip.Slow(t)
 	c := newCache(t, 1, 1<<30)
 	store := c.readAllFromAfar(0)
 	bob := c.serve("bob", time.Minute).URL

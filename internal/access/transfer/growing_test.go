@@ -9,11 +9,16 @@ import (
 	"strings"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 func TestALogIsSavedAsItOnceWasAndADatabaseThatGrowsIsNotTorn(t *testing.T) {
+	faketime.Test(t, testALogIsSavedAsItOnceWasAndADatabaseThatGrowsIsNotTorn)
+}
+
+func testALogIsSavedAsItOnceWasAndADatabaseThatGrowsIsNotTorn(t *testing.T) {
 	alice, src := inproc.Start(t, 1, "alice").Client("alice"), t.TempDir()
 	local := filepath.Join(src, "log")
 	f := fixture.Must(os.Create(local))

@@ -6,10 +6,15 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 func TestPutTreeDoesNotWriteThroughHardLinks(t *testing.T) {
+	faketime.Test(t, testPutTreeDoesNotWriteThroughHardLinks)
+}
+
+func testPutTreeDoesNotWriteThroughHardLinks(t *testing.T) {
 	alice, ctx := inproc.Start(t, 1, "alice").Client("alice"), t.Context()
 	src, out := t.TempDir(), t.TempDir()
 	must(t, os.WriteFile(filepath.Join(src, "same"), []byte("old"), 0o644))

@@ -7,11 +7,16 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/keyfile"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 func TestKeysAreKnownAsTheyAreWritten(t *testing.T) {
+	faketime.Test(t, testKeysAreKnownAsTheyAreWritten)
+}
+
+func testKeysAreKnownAsTheyAreWritten(t *testing.T) {
 	key := format.NewPrivateKey([32]byte{1})
 	alice := inproc.Start(t, 1, "alice").Client("alice")
 	sealed := string(fixture.Must(keyfile.Device.Encode(key, []byte("open sesame"))))
@@ -33,6 +38,10 @@ func TestKeysAreKnownAsTheyAreWritten(t *testing.T) {
 }
 
 func TestAKeyThatHasBeenSavedBeforeIsNamed(t *testing.T) {
+	faketime.Test(t, testAKeyThatHasBeenSavedBeforeIsNamed)
+}
+
+func testAKeyThatHasBeenSavedBeforeIsNamed(t *testing.T) {
 	alice, src := inproc.Start(t, 1, "alice").Client("alice"), t.TempDir()
 	key := fixture.Must(keyfile.Device.Encode(format.NewPrivateKey([32]byte{1}), nil))
 	must(t, os.WriteFile(src+"/leaked", key, 0o600))

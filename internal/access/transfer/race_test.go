@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // An interloper acts once, when a transfer has taken its view and meets its first file.
@@ -39,6 +40,10 @@ func (tree savedTree) expectFiles(want string) {
 }
 
 func TestAPutLeavesAloneWhatAColleagueSavesMeanwhile(t *testing.T) {
+	faketime.Test(t, testAPutLeavesAloneWhatAColleagueSavesMeanwhile)
+}
+
+func testAPutLeavesAloneWhatAColleagueSavesMeanwhile(t *testing.T) {
 	lab, tree, src := newSavedTree(t, "extra", "old", "same", "old", "stale", "old", "updated", "old")
 	must(t, os.Remove(filepath.Join(src, "extra")))
 	must(t, os.Chmod(filepath.Join(src, "same"), 0o777))
@@ -74,6 +79,10 @@ func TestAPutLeavesAloneWhatAColleagueSavesMeanwhile(t *testing.T) {
 }
 
 func TestAPutDeletesEveryNameOfALinkedFile(t *testing.T) {
+	faketime.Test(t, testAPutDeletesEveryNameOfALinkedFile)
+}
+
+func testAPutDeletesEveryNameOfALinkedFile(t *testing.T) {
 	_, tree, src := newSavedTree(t, "a", "old", "kept", "old")
 	_, err := tree.client.Apply(t.Context(), client.Link("/t/a", "/t/b"), client.Link("/t/a", "/t/c"))
 	must(t, err)
@@ -83,6 +92,10 @@ func TestAPutDeletesEveryNameOfALinkedFile(t *testing.T) {
 }
 
 func TestAPutDeletesNothingIfADirectorysSuccessorIsRefused(t *testing.T) {
+	faketime.Test(t, testAPutDeletesNothingIfADirectorysSuccessorIsRefused)
+}
+
+func testAPutDeletesNothingIfADirectorysSuccessorIsRefused(t *testing.T) {
 	_, tree, _ := newSavedTree(t, "extra", "old", "large/f", "old", "small/f", "old")
 	must(t, tree.client.SetQuotas(t.Context(), client.Usage{Bytes: 100}, "/t"))
 	src := t.TempDir()
@@ -94,6 +107,10 @@ func TestAPutDeletesNothingIfADirectorysSuccessorIsRefused(t *testing.T) {
 }
 
 func TestAGetDeletesNoFileThatIsSavedMeanwhile(t *testing.T) {
+	faketime.Test(t, testAGetDeletesNoFileThatIsSavedMeanwhile)
+}
+
+func testAGetDeletesNoFileThatIsSavedMeanwhile(t *testing.T) {
 	_, tree, _ := newSavedTree(t, "fetched", "old")
 	out := t.TempDir()
 	writeFiles(t, out, "edited", "old", "extra/edited", "old", "extra/idle", "old")
@@ -124,6 +141,10 @@ func TestAGetDeletesNoFileThatIsSavedMeanwhile(t *testing.T) {
 }
 
 func TestAPutSetsADirectorysAttributesOnNothingElse(t *testing.T) {
+	faketime.Test(t, testAPutSetsADirectorysAttributesOnNothingElse)
+}
+
+func testAPutSetsADirectorysAttributesOnNothingElse(t *testing.T) {
 	lab, tree, src := newSavedTree(t, "closed/f", "old", "swapped/f", "old")
 	writeFiles(t, src, "closed/f", "new", "new/f", "new", "swapped/f", "new")
 	bob := lab.Client("bob")
@@ -153,6 +174,10 @@ func TestAPutSetsADirectorysAttributesOnNothingElse(t *testing.T) {
 }
 
 func TestAPutDeletesNothingThatIsSavedInAnExtraDirectoryMeanwhile(t *testing.T) {
+	faketime.Test(t, testAPutDeletesNothingThatIsSavedInAnExtraDirectoryMeanwhile)
+}
+
+func testAPutDeletesNothingThatIsSavedInAnExtraDirectoryMeanwhile(t *testing.T) {
 	lab, tree, src := newSavedTree(t, "f", "old")
 	bob := savedTree{t, lab.Client("bob"), tree.name}
 	drafts := t.TempDir()
@@ -168,6 +193,10 @@ func TestAPutDeletesNothingThatIsSavedInAnExtraDirectoryMeanwhile(t *testing.T) 
 }
 
 func TestAnUpdateGivesNoOtherKindOfEntryTheNameOfAFileSavedMeanwhile(t *testing.T) {
+	faketime.Test(t, testAnUpdateGivesNoOtherKindOfEntryTheNameOfAFileSavedMeanwhile)
+}
+
+func testAnUpdateGivesNoOtherKindOfEntryTheNameOfAFileSavedMeanwhile(t *testing.T) {
 	lab, tree, _ := newSavedTree(t, "dir", "old")
 	src := t.TempDir()
 	writeFiles(t, src, "a", "mine", "dir/f", "mine")

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
@@ -72,6 +73,10 @@ func (m *meddler) Skipped(reason error) {
 }
 
 func TestPutSavesOneWholeVersionOrNone(t *testing.T) {
+	faketime.Test(t, testPutSavesOneWholeVersionOrNone)
+}
+
+func testPutSavesOneWholeVersionOrNone(t *testing.T) {
 	alice, src := inproc.Start(t, 1, "alice").Client("alice"), t.TempDir()
 	local := filepath.Join(src, "image")
 	version := byte('a')

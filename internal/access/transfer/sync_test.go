@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -83,7 +84,7 @@ func writeFiles(t testing.TB, top string, pairs ...string) {
 }
 
 func newSavedTree(t *testing.T, pairs ...string) (_ *inproc.Cluster, _ savedTree, src string) {
-	t.Parallel()
+	faketime.Parallel(t)
 	lab := inproc.Start(t, 1, "alice", "bob")
 	tree := savedTree{t, lab.Client("alice"), "/t"}
 	src = t.TempDir()
@@ -93,6 +94,10 @@ func newSavedTree(t *testing.T, pairs ...string) (_ *inproc.Cluster, _ savedTree
 }
 
 func TestAnUnchangedTreeIsNotListedAndNoChangeIsMissed(t *testing.T) {
+	faketime.Test(t, testAnUnchangedTreeIsNotListedAndNoChangeIsMissed)
+}
+
+func testAnUnchangedTreeIsNotListedAndNoChangeIsMissed(t *testing.T) {
 	var pairs []string
 	for i := range 200 {
 		pairs = append(pairs, fmt.Sprintf("%d/%d/f", i/10, i%10), "old")
@@ -128,6 +133,10 @@ func TestAnUnchangedTreeIsNotListedAndNoChangeIsMissed(t *testing.T) {
 }
 
 func TestNothingIsDeletedAfterAnErrorInTheSource(t *testing.T) {
+	faketime.Test(t, testNothingIsDeletedAfterAnErrorInTheSource)
+}
+
+func testNothingIsDeletedAfterAnErrorInTheSource(t *testing.T) {
 	lab, tree, src := newSavedTree(t, "kept", "1", "old", "2")
 	out := tree.fetch()
 	must(t, os.Remove(src+"/old"))
@@ -151,6 +160,10 @@ func TestNothingIsDeletedAfterAnErrorInTheSource(t *testing.T) {
 }
 
 func TestAGetChangesNothingOutsideItsTargetAndDeletesNoKey(t *testing.T) {
+	faketime.Test(t, testAGetChangesNothingOutsideItsTargetAndDeletesNoKey)
+}
+
+func testAGetChangesNothingOutsideItsTargetAndDeletesNoKey(t *testing.T) {
 	_, tree, _ := newSavedTree(t, "dir/f", "saved", "file", "mine", "linked", "mine")
 	out, outside := t.TempDir(), t.TempDir()
 	writeFiles(t, outside, "f", "mine", "other", "mine")
@@ -173,7 +186,9 @@ func TestAGetChangesNothingOutsideItsTargetAndDeletesNoKey(t *testing.T) {
 	}
 }
 
-func TestADryRunMakesNoTarget(t *testing.T) {
+func TestADryRunMakesNoTarget(t *testing.T) { faketime.Test(t, testADryRunMakesNoTarget) }
+
+func testADryRunMakesNoTarget(t *testing.T) {
 	_, tree, src := newSavedTree(t, "d/f", "1")
 	out := t.TempDir() + "/new"
 	tree.get(out+"/deep", Sync{DryRun: true, Delete: true}).expectChanges("create .", "create d", "create d/f")

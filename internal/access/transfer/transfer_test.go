@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -35,7 +36,9 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func TestTreesUnderRules(t *testing.T) {
+func TestTreesUnderRules(t *testing.T) { faketime.Test(t, testTreesUnderRules) }
+
+func testTreesUnderRules(t *testing.T) {
 	lab := inproc.Start(t, 1, "alice", "bob")
 	alice, bob, ctx := lab.Client("alice"), lab.Client("bob"), t.Context()
 	src, out := t.TempDir(), t.TempDir()
@@ -66,7 +69,9 @@ func TestTreesUnderRules(t *testing.T) {
 	}
 }
 
-func TestAnUnchangedTreeIsNotSent(t *testing.T) {
+func TestAnUnchangedTreeIsNotSent(t *testing.T) { faketime.Test(t, testAnUnchangedTreeIsNotSent) }
+
+func testAnUnchangedTreeIsNotSent(t *testing.T) {
 	alice, src := inproc.Start(t, 1, "alice").Client("alice"), t.TempDir()
 	for i := range 500 {
 		must(t, os.WriteFile(filepath.Join(src, fmt.Sprint(i)), fmt.Appendf(nil, "%2000d", i), 0o644))

@@ -8,11 +8,16 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 func TestPutGoesOnPastEntriesThatVanishOrAreRefused(t *testing.T) {
+	faketime.Test(t, testPutGoesOnPastEntriesThatVanishOrAreRefused)
+}
+
+func testPutGoesOnPastEntriesThatVanishOrAreRefused(t *testing.T) {
 	const lasting = 300 // more than are read at once
 	lab := inproc.Start(t, 1, "alice", "bob")
 	alice, bob, src, ctx := lab.Client("alice"), lab.Client("bob"), t.TempDir(), t.Context()
@@ -44,6 +49,10 @@ func TestPutGoesOnPastEntriesThatVanishOrAreRefused(t *testing.T) {
 }
 
 func TestGetGoesOnPastEntriesThatTheDiskRefuses(t *testing.T) {
+	faketime.Test(t, testGetGoesOnPastEntriesThatTheDiskRefuses)
+}
+
+func testGetGoesOnPastEntriesThatTheDiskRefuses(t *testing.T) {
 	alice, out := inproc.Start(t, 1, "alice").Client("alice"), t.TempDir()
 	const files = 200
 	var changes []client.Change

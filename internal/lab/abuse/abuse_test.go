@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/abuse"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // patience is how long an honest call may take, on a busy machine.
@@ -91,6 +92,7 @@ func endure(t *testing.T, c *inproc.Cluster, a abuse.Attack, limitMB int, last f
 }
 
 func TestAHostileUserStopsNobodyAndIsRevoked(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("it sends gigabytes")
 	}
@@ -121,6 +123,7 @@ func TestAHostileUserStopsNobodyAndIsRevoked(t *testing.T) {
 }
 
 func TestAStrangerStopsNobody(t *testing.T) {
+	skip.Slow(t)
 	for i, a := range abuse.StrangerAttacks {
 		t.Run(a.Name, func(t *testing.T) {
 			c := inproc.Start(t, 1)

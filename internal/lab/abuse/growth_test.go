@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -39,6 +40,7 @@ func awaitRoom(t *testing.T, ctx context.Context, c *inproc.Cluster) {
 
 // A burst can outrun the writing of pages. It then waits for that, and is never refused.
 func TestATreeThatOutgrowsANodesMemoryStaysWithinIt(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 1, "alice", "bob", "carol", "mallory")
 	c.TreeMemory = 8 << 20
 	c.Restart(0)
@@ -55,6 +57,7 @@ func TestATreeThatOutgrowsANodesMemoryStaysWithinIt(t *testing.T) {
 
 // Only a node that cannot write the tree's pages runs out of memory for it.
 func TestAUserCannotGrowTheTreeBeyondANodesMemory(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 1, "alice", "bob", "carol", "mallory")
 	c.TreeMemory = 32 << 20
 	c.Restart(0)
@@ -80,6 +83,7 @@ func TestAUserCannotGrowTheTreeBeyondANodesMemory(t *testing.T) {
 
 // The blocks ride on updates that create nothing, which a full node still takes.
 func TestAUserCannotCarryTinyBlocksIntoAFullIndex(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 1, "alice", "mallory")
 	c.TreeMemory = 1 << 20 // which leaves the index room for 7,282 blocks
 	c.Restart(0)

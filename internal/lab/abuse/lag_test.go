@@ -7,10 +7,12 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // Each update is over a megabyte, for which the smallest ration needs more than two terms.
 func TestAWriterWhoIsSlowedForALaggingDeviceKeepsItsLock(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 1, "alice", "bob")
 	ctx := within(t, patience)
 	bob := c.Client("bob")

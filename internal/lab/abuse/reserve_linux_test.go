@@ -55,6 +55,7 @@ func awaitLogsRoom(t *testing.T, c *inproc.Cluster) {
 
 // Each kind of update would take the whole reserve of 40 MB, if it were ordered as it was sent.
 func TestAUserCannotTakeTheReserveOfAFullDisk(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 1, "alice", "bob", "mallory")
 	free := onSmallDisk(t, c, 0)
 	ctx, bob, mallory := within(t, 3*patience), c.Client("bob"), c.Client("mallory")
@@ -93,6 +94,7 @@ func TestAUserCannotTakeTheReserveOfAFullDisk(t *testing.T) {
 
 // Each of these calls has the node catch up with the log first, and an epoch for that would stay on its disk.
 func TestCallsThatAreNotOrderedDoNotTakeTheReserve(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 1, "alice", "mallory")
 	free := onSmallDisk(t, c, 0)
 	ctx := within(t, 3*patience)
@@ -133,6 +135,7 @@ func TestCallsThatAreNotOrderedDoNotTakeTheReserve(t *testing.T) {
 
 // The node makes thousands of epochs for one small announcement, so that the turn lapses.
 func TestTheEpochsThatMakeATurnLapseAreChargedToItsWriter(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 1, "alice", "bob", "mallory")
 	free := onSmallDisk(t, c, 0)
 	ctx, alice := within(t, 3*patience), c.Client("alice")

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A slowLink delivers 20 Mbit/s over all of a device's connections together, unless it is told otherwise.
@@ -96,6 +97,7 @@ func keepSaving(ctx context.Context, t *testing.T, c *client.Client, path string
 }
 
 func TestLargeWitnessesDoNotStallADeviceOnASlowLink(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("a stall would take many seconds to begin")
 	}
@@ -157,6 +159,7 @@ func attack(ctx context.Context, running *sync.WaitGroup, c *client.Client, chan
 
 // The ration is over three times what the link carries, so without backpressure each save takes longer than the last.
 func TestADeviceThatReplaysEverythingKeepsUpOnASlowLink(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("the link takes seconds to carry the first burst")
 	}
@@ -194,6 +197,7 @@ func TestManyLightWritersDoNotLeaveAReplayingDeviceBehind(t *testing.T) {
 }
 
 func TestAReplayingDeviceThatLightWritersLeaveBehindCatchesUp(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("it takes many seconds to fall behind")
 	}

@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A stallWatcher is a device's log. It calls itself when the device stalls for a spot check.
@@ -31,6 +32,7 @@ func TestAUserCannotStallADeviceThroughItsSpotChecks(t *testing.T) {
 }
 
 func TestADeviceThatItsSpotChecksHaveStalledGoesOn(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("a stall takes a minute to begin")
 	}

@@ -8,6 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/abuse"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -15,6 +16,7 @@ import (
 // The next can never apply. Each attempt would be another epoch, which no ration counts.
 // The node would end her session after its next reply, so she first clogs that with large ones.
 func TestASaveThatCanNeverApplyIsNotProposedWithoutEnd(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 1, "alice", "bob", "mallory")
 	largeWitness(t, c.Client("mallory"))
 	head := c.Client("mallory").Status().Head

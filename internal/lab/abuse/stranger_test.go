@@ -14,9 +14,11 @@ import (
 	"forkguard.dev/forkguard/internal/lab/abuse"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestAStrangerAddsNothingToTheHistory(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 3)
 	size := func() uint64 {
 		return max(c.Stats(0).Frontend.Size, c.Stats(1).Frontend.Size, c.Stats(2).Frontend.Size)
@@ -34,6 +36,7 @@ func TestAStrangerAddsNothingToTheHistory(t *testing.T) {
 }
 
 func TestAStrangerIsSoonCutOff(t *testing.T) {
+	skip.Slow(t)
 	node := nodesOf(inproc.Start(t, 1))[0]
 	conns := []net.Conn{fx.Must(net.Dial("tcp", node.Addr))}
 	defer conns[0].Close()
@@ -51,6 +54,7 @@ func TestAStrangerIsSoonCutOff(t *testing.T) {
 
 // The node was away when the device was enrolled, and strangers keep it asking the others.
 func TestANewcomerGetsInAtANodeThatLags(t *testing.T) {
+	skip.Slow(t)
 	c := inproc.Start(t, 3)
 	node := nodesOf(c)[2]
 	c.Stop(2)

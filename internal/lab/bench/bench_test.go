@@ -12,11 +12,13 @@ import (
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/load"
 	"forkguard.dev/forkguard/internal/lab/load/loadtest"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/lab/trace"
 )
 
 // A short load on real processes, for right answers and with no limit on time.
 func TestLoad(t *testing.T) {
+	skip.Slow(t)
 	c := Config{Nodes: 3, Binary: clustertest.Build(t), Work: t.TempDir(), Options: load.Options{
 		Timeout: 2 * time.Minute, Progress: func(string, int, *atomic.Int64) func() { return func() {} },
 	}}
@@ -42,6 +44,7 @@ func TestLoad(t *testing.T) {
 }
 
 func TestVouchersAreStruckOnAKeptTree(t *testing.T) {
+	skip.Slow(t)
 	work := t.TempDir()
 	up, err := cluster.Up(t.Context(), cluster.Options{Dir: work + "/cluster", Nodes: 3, Users: []string{"admin"}, Binary: clustertest.Build(t), Temporary: true})
 	if err != nil {

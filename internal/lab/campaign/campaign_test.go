@@ -28,6 +28,7 @@ func options(t *testing.T) Options {
 }
 
 func TestShortCampaign(t *testing.T) {
+	skip.Slow(t)
 	o := options(t)
 	o.Faults, o.Attacks, o.Crowd, o.CrowdTime = 10, 6, 20, time.Second
 	report := Run(t.Context(), o)
@@ -39,6 +40,7 @@ func TestShortCampaign(t *testing.T) {
 }
 
 func TestRecoveryAfterRandomHistories(t *testing.T) {
+	skip.Slow(t)
 	o := options(t)
 	o.Rollbacks = 8
 	report := Run(t.Context(), o)
@@ -50,6 +52,7 @@ func TestRecoveryAfterRandomHistories(t *testing.T) {
 
 // Putting old disks back on all nodes is a fault that no cluster survives.
 func TestCatchesLostSaves(t *testing.T) {
+	skip.Slow(t)
 	o := options(t)
 	rollBack := fault{name: "roll-back", strike: func(t *trial) (err error) {
 		var restores []func() error
@@ -73,6 +76,7 @@ func TestCatchesLostSaves(t *testing.T) {
 }
 
 func TestIdleRunsFail(t *testing.T) {
+	skip.Slow(t)
 	report := newReport()
 	if report.judge(t.TempDir(), new(history.Log), nil); len(report.Failures) == 0 {
 		t.Error("a run with no traffic passed")
@@ -87,6 +91,7 @@ func TestIdleRunsFail(t *testing.T) {
 }
 
 func TestDiskLosesPowerAndFillsUp(t *testing.T) {
+	skip.Slow(t)
 	dir := filepath.Join(t.TempDir(), "disk")
 	with := &trial{Options: &Options{Mount: true}, disks: map[string]*disk{}}
 	if err := with.addDisk(dir); err != nil {

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // -planted shows that the campaign can find bugs: of six in leases, its first faults caught only four. It is off
@@ -73,6 +75,7 @@ var bugs = []struct {
 }
 
 func TestPlantedBugs(t *testing.T) {
+	skip.Slow(t)
 	if !*planted {
 		t.Skip("it takes minutes, and root: ask with -planted")
 	}

@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/lab/hostile"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A scene has a victim and a colleague who is not attacked. The colleague has
@@ -193,6 +194,7 @@ func TestEveryAttackHasATrial(t *testing.T) {
 }
 
 func TestAttacksAreCaught(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 3, len(trials)+1)
 	colleague := l.user(t)
@@ -241,6 +243,7 @@ func (s *scene) run(c trial) {
 }
 
 func TestOneUsersDevicesAreForked(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 1)
 	admin, desktop, home := l.admin(t), l.user(t), t.TempDir()
@@ -261,6 +264,7 @@ func TestOneUsersDevicesAreForked(t *testing.T) {
 // Whether or not the update got out before the crash, it applies once on the
 // branch, and the restart neither raises an alarm nor hides the fork.
 func TestAForkOutlivesAClientsCrash(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 2)
 	s := l.scene(t, "", l.user(t), l.user(t))
@@ -277,6 +281,7 @@ func TestAForkOutlivesAClientsCrash(t *testing.T) {
 }
 
 func TestBadOrders(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 1)
 	for _, o := range []hostile.Order{{Name: "nonsense"}, {Name: "fork", Users: []string{"nobody"}}, {Name: "replay"}} {

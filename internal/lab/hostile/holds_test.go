@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/hostile"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A contest has a holder, and a rival who wants to write where it holds something.
@@ -89,6 +90,7 @@ func hasHoldTrial(attack string) bool {
 }
 
 func TestAttacksOnLeasesAndLocks(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("each attack lasts a term or two")
@@ -172,6 +174,7 @@ func (c *contest) mustCompare(want client.Verdict) {
 
 // The first call gives up while its grant waits for the broken lease to run out.
 func TestAskingAgainDoesNotShortenTheWaitForABrokenLease(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 2)
 	c := &contest{lab: l, t: t, holder: l.user(t), rival: l.user(t), dir: "/dir"}

@@ -7,9 +7,11 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestANewcomersAuditGoesByItsInvitersDates(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 3)
 	writer, inviter, newcomer := l.user(t), l.unused[0], l.unused[1]

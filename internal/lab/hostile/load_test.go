@@ -13,6 +13,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/hostile"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // count saves and rereads a rising number until ctx ends or an operation fails.
@@ -59,6 +60,7 @@ func awaitRounds(t *testing.T, rounds *atomic.Int64, more int64) {
 }
 
 func TestHonestUntilToldOtherwise(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 3, 3)
 	users := []*user{l.user(t), l.user(t), l.user(t)}
@@ -79,6 +81,7 @@ func TestHonestUntilToldOtherwise(t *testing.T) {
 // A fork made under load must be a quiet one: each group goes on sharing its
 // history, and only a note from across the divide shows it.
 func TestGroupsAreForkedUnderLoad(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 3, 6)
 	var (
@@ -111,6 +114,7 @@ func TestGroupsAreForkedUnderLoad(t *testing.T) {
 }
 
 func TestRandomAttacksUnderLoad(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	seeds := 24
 	if testing.Short() {

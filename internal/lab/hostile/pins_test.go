@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var hidingTrials = []trial{
@@ -49,6 +50,7 @@ func mustBothSayForked(t *testing.T, a, b *user) (alarm error) {
 // A read can be given an old answer with a made-up receipt. That is a fork: one exchange of
 // notes shows it to both sides, whatever the servers do next, and the victim can never rejoin.
 func TestAMadeUpHeadCannotBeLivedDown(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 3, 2*len(hidingTrials))
 	for i, c := range hidingTrials {
@@ -75,6 +77,7 @@ func TestAMadeUpHeadCannotBeLivedDown(t *testing.T) {
 
 // Nothing is counted or released after the attack begins, so no vector can show anything.
 func TestAMissingPinConvictsTheServers(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 4)
 	for _, attack := range []string{"pad", "pin-drop"} {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // isShownLater takes the old version once: nothing that the victim has seen
@@ -69,6 +70,7 @@ func protect(t *testing.T, admin *user, dir string, writer *user) {
 
 // Everybody but the administrator and the writer vouches for these lies.
 func TestOutsidersCannotTouchAProtectedDirectory(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, len(heists)+3)
 	admin, writer := l.admin(t), l.user(t)
@@ -96,6 +98,7 @@ func TestOutsidersCannotTouchAProtectedDirectory(t *testing.T) {
 // A view is read later, from the archive. That is what get -r and a mount with
 // --stale do, and here it is the victim's first look at the directory.
 func TestAViewCannotBeShownAnUpdateLate(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 2)
 	writer, victim := l.user(t), l.user(t)
@@ -112,6 +115,7 @@ func TestAViewCannotBeShownAnUpdateLate(t *testing.T) {
 }
 
 func TestAWriterSignsNothingOfATwin(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 1)
 	writer := l.user(t)
@@ -125,6 +129,7 @@ func TestAWriterSignsNothingOfATwin(t *testing.T) {
 
 // These victims have never been in the protected directory, and follow no chain.
 func TestTheWayToAProtectedDirectoryCannotBeDiverted(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 3)
 	writer, walker, lister := l.user(t), l.user(t), l.user(t)
@@ -140,6 +145,7 @@ func TestTheWayToAProtectedDirectoryCannotBeDiverted(t *testing.T) {
 
 // A client that takes no vouches replays the false epoch instead.
 func TestWithoutVouchesCollusionIsProved(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 2)
 	writer, name := l.user(t), l.unused[0]
@@ -150,6 +156,7 @@ func TestWithoutVouchesCollusionIsProved(t *testing.T) {
 
 // Speed is judged by the work done: the reader must skip the traffic, not replay it.
 func TestProtectedReadSkipsOtherTraffic(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 6)
 	admin, writer, reader := l.admin(t), l.user(t), l.user(t)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var quorumTrials = []trial{
@@ -37,6 +38,7 @@ func (s *scene) stallsEvenAfterARestart() error {
 }
 
 func TestABusyDeviceFindsOutColludingVouchers(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("a device has to be busy for some seconds")

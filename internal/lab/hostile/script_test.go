@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/hostile"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // command runs the program, and returns its output and its exit code.
@@ -21,6 +22,7 @@ func command(t *testing.T, input string, args ...string) (string, int) {
 
 // Whoever tries an attack by its name alone, on a few files, must see it caught.
 func TestEveryAttackShowsOnTheCommandLine(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	list, _ := command(t, "", "dev", "attack", "--list")
 	names := strings.Fields(list)
@@ -82,6 +84,7 @@ func TestEveryAttackShowsOnTheCommandLine(t *testing.T) {
 // The victim is fooled as long as it stays out of the protected directory, but an
 // audit finds the false epoch, and says who vouched for it.
 func TestAnAuditNamesTheAccomplices(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 2)
 	writer, victim := l.user(t), l.unused[0]
@@ -98,6 +101,7 @@ func TestAnAuditNamesTheAccomplices(t *testing.T) {
 // A device that worked before the false epoch knows that it is young. One that
 // did not can only say on whose word its audit starts.
 func TestAnAuditIsNotFobbedOffWithABackdatedHorizon(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	l := newLab(t, 1, 3)
 	writer, regular, newcomer := l.user(t), l.unused[0], l.unused[1]

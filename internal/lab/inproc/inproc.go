@@ -1,5 +1,6 @@
 // Package inproc runs a real cluster inside a test's process: real nodes, with
-// real disks and loopback sockets, and a home for each user.
+// real disks and loopback sockets, and a home for each user. Inside
+// faketime.Test the sockets are in memory.
 package inproc
 
 import (
@@ -15,12 +16,15 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/server/blocks"
+	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // patience is how long setting up or shutting down may take on a busy machine.
 const patience = 2 * time.Minute
+
+func init() { cold.PrepareCodecs() }
 
 // A Cluster lasts until its test ends. Its methods fail the test on an error.
 type Cluster struct {

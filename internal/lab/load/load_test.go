@@ -22,6 +22,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/load/target"
 	"forkguard.dev/forkguard/internal/lab/load/team"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/lab/trace"
 )
 
@@ -131,6 +132,7 @@ func TestMountedDirectory(t *testing.T) {
 }
 
 func TestGeneratedTraces(t *testing.T) {
+	skip.Slow(t)
 	for _, profile := range trace.Profiles {
 		src, err := trace.Generate(trace.Recipe{Profile: profile, Users: 50, Files: 3000, Scales: []float64{0.5}, Duration: 200 * time.Millisecond, MaxBytes: 10 << 20})
 		if err != nil {

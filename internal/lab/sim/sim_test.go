@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var (
@@ -23,6 +24,7 @@ var (
 func schedule(seed uint64) Schedule { return Schedule{Seed: seed, Hostile: seed%3 > 0} }
 
 func TestSchedules(t *testing.T) {
+	skip.Slow(t)
 	n := *schedules
 	if testing.Short() {
 		n = min(n, 45)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -41,7 +41,7 @@ func clientOf(t *testing.T, handlers ...wire.Handler) (*Client, []*format.Node) 
 func clientOfNodes(t *testing.T, nodes []format.Node, handlers []wire.Handler) (*Client, []*format.Node) {
 	ranked := NewPlacement(nodes).Rank(name)
 	for i, n := range ranked {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := faketime.Listen()
 		if err != nil {
 			t.Fatal(err)
 		}

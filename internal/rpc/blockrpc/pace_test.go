@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -30,6 +31,7 @@ func took(ctx context.Context, p *Pacer, length time.Duration) time.Duration {
 }
 
 func TestTransfersYieldUnlessTheClusterIsIdle(t *testing.T) {
+	skip.Slow(t)
 	var idle atomic.Bool
 	for title, node := range map[string]wire.Handler{"busy": says(&idle), "refusing": refuses(ErrBusy), "silent": after(time.Hour, nil)} {
 		c, _ := clientOf(t, node)

@@ -10,10 +10,15 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func TestAReaderWaitsForASilentZoneOnceAndReturnsToIt(t *testing.T) {
+	faketime.Test(t, testAReaderWaitsForASilentZoneOnceAndReturnsToIt)
+}
+
+func testAReaderWaitsForASilentZoneOnceAndReturnsToIt(t *testing.T) {
 	blocks := map[format.Hash][]byte{}
 	for i := range 100 {
 		data := fmt.Append(nil, i)

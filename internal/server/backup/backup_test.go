@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/backup"
@@ -84,6 +84,10 @@ func TestABackupIsNotReplacedByAnotherHistory(t *testing.T) {
 // A file is replaced again and again, with a snapshot in between, and then all that history expires.
 // The ledger still leads from a checkpoint to the snapshot through the versions before it.
 func TestABackupHoldsWhatIsServedAndNoMore(t *testing.T) {
+	faketime.Test(t, testABackupHoldsWhatIsServedAndNoMore)
+}
+
+func testABackupHoldsWhatIsServedAndNoMore(t *testing.T) {
 	c, ctx := inproc.Start(t, 1), patient(t)
 	j, alice := newJob(t, c), c.Client("alice")
 	_, err := alice.Apply(ctx, client.Mkdir("/d", client.Attr{}))
@@ -117,8 +121,8 @@ func TestABackupHoldsWhatIsServedAndNoMore(t *testing.T) {
 }
 
 func TestABackupThatFindsADamagedBlockSaysSoAndFetchesIt(t *testing.T) {
-	t.Run("in a pack that is compacted", func(t *testing.T) { testDamagedBlock(t, 1000) })
-	t.Run("in a pack that stays", func(t *testing.T) { testDamagedBlock(t, 1) })
+	faketime.Run(t, "in a pack that is compacted", func(t *testing.T) { testDamagedBlock(t, 1000) })
+	faketime.Run(t, "in a pack that stays", func(t *testing.T) { testDamagedBlock(t, 1) })
 }
 
 func testDamagedBlock(t *testing.T, garbageSize int) {
@@ -155,6 +159,10 @@ func testDamagedBlock(t *testing.T, garbageSize int) {
 }
 
 func TestABackupWhoseLedgerIsGoneDoesNotRestoreAsAnEmptyFileSystem(t *testing.T) {
+	faketime.Test(t, testABackupWhoseLedgerIsGoneDoesNotRestoreAsAnEmptyFileSystem)
+}
+
+func testABackupWhoseLedgerIsGoneDoesNotRestoreAsAnEmptyFileSystem(t *testing.T) {
 	c, ctx := inproc.Start(t, 1), patient(t)
 	j := newJob(t, c)
 	_, err := j.Make(ctx, j.Genesis.Amendment.Nodes)
@@ -174,6 +182,10 @@ func TestABackupWhoseLedgerIsGoneDoesNotRestoreAsAnEmptyFileSystem(t *testing.T)
 
 // The last step fails, as if the restore had been killed just before it.
 func TestANodeDoesNotStartFromAnInterruptedRestore(t *testing.T) {
+	faketime.Test(t, testANodeDoesNotStartFromAnInterruptedRestore)
+}
+
+func testANodeDoesNotStartFromAnInterruptedRestore(t *testing.T) {
 	c, ctx := inproc.Start(t, 1), patient(t)
 	j := newJob(t, c)
 	_, err := c.Client("alice").WriteFile(ctx, "/f", []byte("saved"))
@@ -195,6 +207,10 @@ func TestANodeDoesNotStartFromAnInterruptedRestore(t *testing.T) {
 
 // That is a restore's first step, and a long one.
 func TestANodeDoesNotStartFromARestoreThatWasKilledWhileItCopiedTheLedger(t *testing.T) {
+	faketime.Test(t, testANodeDoesNotStartFromARestoreThatWasKilledWhileItCopiedTheLedger)
+}
+
+func testANodeDoesNotStartFromARestoreThatWasKilledWhileItCopiedTheLedger(t *testing.T) {
 	c := inproc.Start(t, 1)
 	c.Stop(0)
 	must(t, os.Remove(filepath.Join(c.NodeDir(0), "membership"))) // as on a new machine, which has only the key
@@ -205,7 +221,7 @@ func TestANodeDoesNotStartFromARestoreThatWasKilledWhileItCopiedTheLedger(t *tes
 
 func wantNoStart(t *testing.T, c *inproc.Cluster, data string) {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := faketime.Listen()
 	must(t, err)
 	n, err := node.Start(node.Config{KeyFile: filepath.Join(c.NodeDir(0), "key"), DataDir: data, Genesis: c.Genesis, Listener: listener})
 	if err == nil {

@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/node"
@@ -59,6 +60,10 @@ func (c *stallingConn) Close() error {
 
 // It must neither close its ledger under the backup, nor wait until that has stalled for half a minute.
 func TestAClosingNodeEndsARunningBackupFirst(t *testing.T) {
+	faketime.Test(t, testAClosingNodeEndsARunningBackupFirst)
+}
+
+func testAClosingNodeEndsARunningBackupFirst(t *testing.T) {
 	c, ctx := inproc.Start(t, 1), patient(t)
 	j := newJob(t, c)
 	ballast := client.Attr{Xattrs: map[string][]byte{"user.x": make([]byte, 8000)}}
@@ -69,7 +74,7 @@ func TestAClosingNodeEndsARunningBackupFirst(t *testing.T) {
 	c.Stop(0)
 
 	sending, stalled := context.WithCancel(ctx)
-	listener := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := fx.Must(faketime.Listen())
 	n, err := node.Start(node.Config{
 		KeyFile: filepath.Join(c.NodeDir(0), "key"), DataDir: filepath.Join(c.NodeDir(0), "data"),
 		Genesis: c.Genesis, Listener: stallingListener{listener, stalled},

@@ -3,12 +3,12 @@ package backup_test
 import (
 	"bytes"
 	"io"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/backup"
@@ -16,6 +16,10 @@ import (
 
 // The node dies while it sends its ledger, and at first knows of no leader when it is back.
 func TestABackupAsksAgainWhenItsDonorDiesHalfway(t *testing.T) {
+	faketime.Test(t, testABackupAsksAgainWhenItsDonorDiesHalfway)
+}
+
+func testABackupAsksAgainWhenItsDonorDiesHalfway(t *testing.T) {
 	team := fixture.NewTeam(0)
 	server := team.Server()
 	defer server.Close()
@@ -24,7 +28,7 @@ func TestABackupAsksAgainWhenItsDonorDiesHalfway(t *testing.T) {
 	var snapshot bytes.Buffer
 	must(t, server.Snapshot(&snapshot))
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := faketime.Listen()
 	must(t, err)
 	defer listener.Close()
 	lengths := []int{snapshot.Len() / 2, 0, snapshot.Len()}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -85,7 +86,7 @@ func (c *cluster) must(err error) {
 }
 
 func (c *cluster) add() *testNode {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := faketime.Listen()
 	c.must(err)
 	key := newKey()
 	n := &testNode{endpoint: wire.NewEndpoint(key, nil)}

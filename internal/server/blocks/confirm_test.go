@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // Three nodes of eight fall silent, and never apply an entry of the log. The others
@@ -44,7 +45,11 @@ func TestCarriedBlocksOutliveOwnersThatMissTheirEntry(t *testing.T) {
 }
 
 func TestADrainingNodeKeepsCarriedBlocksUntilItsSuccessorHasThem(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADrainingNodeKeepsCarriedBlocksUntilItsSuccessorHasThem)
+}
+
+func testADrainingNodeKeepsCarriedBlocksUntilItsSuccessorHasThem(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 2)
 	leaver, successor := c.nodes[0], c.nodes[1]
 	c.stop(successor)
@@ -61,7 +66,11 @@ func TestADrainingNodeKeepsCarriedBlocksUntilItsSuccessorHasThem(t *testing.T) {
 
 // Three nodes of eight have no room. They answer pings all along, so nobody stands in for them.
 func TestCarriedBlocksOutliveOwnersThatCannotWriteThem(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testCarriedBlocksOutliveOwnersThatCannotWriteThem)
+}
+
+func testCarriedBlocksOutliveOwnersThatCannotWriteThem(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 8, func(c *cluster) {
 		c.newDisk = func() (vfs.FS, string) {
 			full := len(c.nodes) >= 5
@@ -88,7 +97,11 @@ func TestCarriedBlocksOutliveOwnersThatCannotWriteThem(t *testing.T) {
 // Two nodes stand in for three that are down, and lose power before their checkpoints. When they
 // apply the entry again the three are back, but have skipped it by a snapshot.
 func TestStandInsThatLosePowerWriteTheirBlocksAgain(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testStandInsThatLosePowerWriteTheirBlocksAgain)
+}
+
+func testStandInsThatLosePowerWriteTheirBlocksAgain(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 5)
 	blocks, names := someBlocks(200, 100)
 	standIns := c.nodes[:2]

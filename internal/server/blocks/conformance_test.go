@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // conformance is what every kind of storage must do.
@@ -77,9 +79,14 @@ func conform(t *testing.T, options ...func(*cluster)) {
 	}
 }
 
-func TestConformanceOfDisks(t *testing.T) { conform(t) }
+func TestConformanceOfDisks(t *testing.T) {
+	skip.Slow(t)
+	conform(t)
+}
 
-func TestBlocksGoToTheirThreeOwners(t *testing.T) {
+func TestBlocksGoToTheirThreeOwners(t *testing.T) { faketime.Test(t, testBlocksGoToTheirThreeOwners) }
+
+func testBlocksGoToTheirThreeOwners(t *testing.T) {
 	c := newCluster(t, 5)
 	blocks, names := someBlocks(200, 100)
 	c.must(c.client().Put(c.ctx, blocks[:100]))

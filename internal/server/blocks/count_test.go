@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
@@ -29,6 +30,10 @@ func (c *cluster) wantHealth(n *testNode, names []format.Hash, want Health) {
 }
 
 func TestADeadNodeIsMadeUpForOnlyOnceItsBlocksHaveAllTheirCopies(t *testing.T) {
+	faketime.Test(t, testADeadNodeIsMadeUpForOnlyOnceItsBlocksHaveAllTheirCopies)
+}
+
+func testADeadNodeIsMadeUpForOnlyOnceItsBlocksHaveAllTheirCopies(t *testing.T) {
 	c, _, names := filled(t, 5)
 	dead := c.nodes[4]
 	c.stop(dead)
@@ -41,6 +46,10 @@ func TestADeadNodeIsMadeUpForOnlyOnceItsBlocksHaveAllTheirCopies(t *testing.T) {
 }
 
 func TestNewNodesDoNotMakeUpForTheOneThatHasTheBlocks(t *testing.T) {
+	faketime.Test(t, testNewNodesDoNotMakeUpForTheOneThatHasTheBlocks)
+}
+
+func testNewNodesDoNotMakeUpForTheOneThatHasTheBlocks(t *testing.T) {
 	c, _, names := filled(t, 1)
 	founder := c.nodes[0]
 	c.stop(founder)
@@ -58,6 +67,10 @@ func TestNewNodesDoNotMakeUpForTheOneThatHasTheBlocks(t *testing.T) {
 }
 
 func TestACountAgreesWithTheDisksOfTheNodesThatAnswer(t *testing.T) {
+	faketime.Test(t, testACountAgreesWithTheDisksOfTheNodesThatAnswer)
+}
+
+func testACountAgreesWithTheDisksOfTheNodesThatAnswer(t *testing.T) {
 	c, _, names := filled(t, 5)
 	c.eventually("all are placed", func() bool { return c.placed(names) })
 	for _, n := range c.nodes[2:] {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -21,7 +22,11 @@ func (c *cluster) membersWithout(unreachable ...format.NodeID) []format.Node {
 
 // The client reaches one node of the majority, and the node that is cut off.
 func TestANodeThatIsCutOffDisputesNoUpload(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeThatIsCutOffDisputesNoUpload)
+}
+
+func testANodeThatIsCutOffDisputesNoUpload(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3)
 	alone := c.nodes[2]
 	c.stop(alone)

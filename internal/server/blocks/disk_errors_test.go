@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
@@ -61,7 +62,11 @@ func TestAReadThatFailsIsNeitherAbsenceNorDamage(t *testing.T) {
 }
 
 func TestACopyThatStaysUnreadableIsReplaced(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testACopyThatStaysUnreadableIsReplaced)
+}
+
+func testACopyThatStaysUnreadableIsReplaced(t *testing.T) {
+	faketime.Parallel(t)
 	var failing atomic.Bool
 	c := newCluster(t, 3, failingReads(&failing))
 	n := c.nodes[0]

@@ -15,13 +15,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
 // filled returns a cluster that holds some blocks, each where it belongs.
 func filled(t *testing.T, size int, options ...func(*cluster)) (*cluster, [][]byte, []format.Hash) {
-	t.Parallel()
+	faketime.Parallel(t)
 	c := newCluster(t, size, options...)
 	blocks, names := someBlocks(300, 500)
 	c.must(c.client().Put(c.ctx, blocks))
@@ -34,7 +36,9 @@ func (c *cluster) settles(names []format.Hash) {
 	c.eventually("every block on its three owners alone", func() bool { return c.placed(names) })
 }
 
-func TestAWipedNodeIsRefilled(t *testing.T) {
+func TestAWipedNodeIsRefilled(t *testing.T) { faketime.Test(t, testAWipedNodeIsRefilled) }
+
+func testAWipedNodeIsRefilled(t *testing.T) {
 	c, _, names := filled(t, 5)
 	c.stop(c.nodes[1])
 	c.nodes[1].fs = vfs.NewCrashableMem()
@@ -43,6 +47,10 @@ func TestAWipedNodeIsRefilled(t *testing.T) {
 }
 
 func TestADeadNodeIsReplacedUntilItReturns(t *testing.T) {
+	faketime.Test(t, testADeadNodeIsReplacedUntilItReturns)
+}
+
+func testADeadNodeIsReplacedUntilItReturns(t *testing.T) {
 	c, _, names := filled(t, 5, func(c *cluster) { c.timing.dead = time.Second })
 	c.cutPower(c.nodes[1])
 	more, moreNames := someBlocks(100, 500)
@@ -54,6 +62,10 @@ func TestADeadNodeIsReplacedUntilItReturns(t *testing.T) {
 }
 
 func TestBlocksStayReadableWhileEveryNodeIsReplaced(t *testing.T) {
+	faketime.Test(t, testBlocksStayReadableWhileEveryNodeIsReplaced)
+}
+
+func testBlocksStayReadableWhileEveryNodeIsReplaced(t *testing.T) {
 	c, blocks, names := filled(t, 3)
 	client, old := c.client(), slices.Clone(c.nodes)
 	for _, n := range old {
@@ -73,6 +85,10 @@ func TestBlocksStayReadableWhileEveryNodeIsReplaced(t *testing.T) {
 }
 
 func TestNoCopyIsDroppedUntilAllOwnersAgreeAndHoldIt(t *testing.T) {
+	faketime.Test(t, testNoCopyIsDroppedUntilAllOwnersAgreeAndHoldIt)
+}
+
+func testNoCopyIsDroppedUntilAllOwnersAgreeAndHoldIt(t *testing.T) {
 	c, _, _ := filled(t, 4)
 	leaver := c.nodes[0]
 	had := leaver.Stats().Blocks
@@ -97,6 +113,10 @@ func TestNoCopyIsDroppedUntilAllOwnersAgreeAndHoldIt(t *testing.T) {
 }
 
 func TestScrubbingFindsAndMendsFlippedBits(t *testing.T) {
+	faketime.Test(t, testScrubbingFindsAndMendsFlippedBits)
+}
+
+func testScrubbingFindsAndMendsFlippedBits(t *testing.T) {
 	c, _, names := filled(t, 3, func(c *cluster) { c.timing.scrub = 50 * time.Millisecond })
 	n := c.nodes[0]
 	files, err := n.fs.List(n.dir)
@@ -126,7 +146,11 @@ func TestDamageThatAWriteMendsIsCounted(t *testing.T) {
 }
 
 func TestADrainingNodeMendsTheOnlyCopyThatIsLeft(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADrainingNodeMendsTheOnlyCopyThatIsLeft)
+}
+
+func testADrainingNodeMendsTheOnlyCopyThatIsLeft(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 2)
 	stayer, leaver := c.nodes[0], c.nodes[1]
 	blocks, _ := someBlocks(1, 100<<10) // too large for the caches
@@ -143,6 +167,7 @@ func TestADrainingNodeMendsTheOnlyCopyThatIsLeft(t *testing.T) {
 }
 
 func TestAPausedOrDeadNodeIsNotWaitedFor(t *testing.T) {
+	skip.Slow(t)
 	c, blocks, names := filled(t, 6)
 	client := c.client()
 	c.wantBlocks(client, blocks)
@@ -167,7 +192,11 @@ func TestAPausedOrDeadNodeIsNotWaitedFor(t *testing.T) {
 }
 
 func TestAnUpdateWaitsForItsBlocksHoldersButNotForEver(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAnUpdateWaitsForItsBlocksHoldersButNotForEver)
+}
+
+func testAnUpdateWaitsForItsBlocksHoldersButNotForEver(t *testing.T) {
+	faketime.Parallel(t)
 	for _, dead := range []time.Duration{time.Hour, time.Second} {
 		c := newCluster(t, 3, func(c *cluster) { c.timing.dead = dead })
 		c.stop(c.nodes[1])
@@ -184,8 +213,10 @@ func TestAnUpdateWaitsForItsBlocksHoldersButNotForEver(t *testing.T) {
 	}
 }
 
-func TestOneCopyIsNotEnough(t *testing.T) {
-	t.Parallel()
+func TestOneCopyIsNotEnough(t *testing.T) { faketime.Test(t, testOneCopyIsNotEnough) }
+
+func testOneCopyIsNotEnough(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3)
 	c.stop(c.nodes[1])
 	c.stop(c.nodes[2])
@@ -204,7 +235,11 @@ func TestOneCopyIsNotEnough(t *testing.T) {
 }
 
 func TestAnAcknowledgedPutSurvivesAPowerCutAndALostDisk(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAnAcknowledgedPutSurvivesAPowerCutAndALostDisk)
+}
+
+func testAnAcknowledgedPutSurvivesAPowerCutAndALostDisk(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3)
 	var mu sync.Mutex
 	var saved [][]byte
@@ -249,6 +284,10 @@ func (d *fillableDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestFullDisksRefuseWritesAndLoseNothing(t *testing.T) {
+	faketime.Test(t, testFullDisksRefuseWritesAndLoseNothing)
+}
+
+func testFullDisksRefuseWritesAndLoseNothing(t *testing.T) {
 	var full sync.Map
 	c, blocks, _ := filled(t, 4, func(c *cluster) {
 		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
@@ -290,6 +329,10 @@ func TestLateThirdCopiesAreIntact(t *testing.T) {
 }
 
 func TestKeptBlocksWaitForRoomWithinABound(t *testing.T) {
+	faketime.Test(t, testKeptBlocksWaitForRoomWithinABound)
+}
+
+func testKeptBlocksWaitForRoomWithinABound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("moves many megabytes")
 	}
@@ -319,7 +362,11 @@ func TestKeptBlocksWaitForRoomWithinABound(t *testing.T) {
 }
 
 func TestANodeThatIsBehindDeniesNothing(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeThatIsBehindDeniesNothing)
+}
+
+func testANodeThatIsBehindDeniesNothing(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3)
 	blocks, _ := someBlocks(1, 100)
 	// It alone will have the block, once it gets that far in the log.
@@ -337,6 +384,10 @@ func TestANodeThatIsBehindDeniesNothing(t *testing.T) {
 }
 
 func TestUploadsOfManyClientsShareOneBound(t *testing.T) {
+	faketime.Test(t, testUploadsOfManyClientsShareOneBound)
+}
+
+func testUploadsOfManyClientsShareOneBound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("moves many megabytes")
 	}
@@ -370,7 +421,11 @@ func TestUploadsOfManyClientsShareOneBound(t *testing.T) {
 }
 
 func TestADrainingNodeKeepsTheLastGoodOfFourCopies(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADrainingNodeKeepsTheLastGoodOfFourCopies)
+}
+
+func testADrainingNodeKeepsTheLastGoodOfFourCopies(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 4)
 	blocks, names := someBlocks(1, 100<<10) // too large for the caches
 	for _, n := range c.nodes {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
@@ -23,6 +24,10 @@ func (c *cluster) refilled(n *testNode) {
 }
 
 func TestDisksCanBeReplacedAsSoonAsEachIsRefilled(t *testing.T) {
+	faketime.Test(t, testDisksCanBeReplacedAsSoonAsEachIsRefilled)
+}
+
+func testDisksCanBeReplacedAsSoonAsEachIsRefilled(t *testing.T) {
 	c, _, names := filled(t, 5)
 	for _, n := range c.nodes {
 		c.wipe(n)
@@ -34,6 +39,10 @@ func TestDisksCanBeReplacedAsSoonAsEachIsRefilled(t *testing.T) {
 }
 
 func TestARefillDoesWithoutOneSilentNodeButNotTwo(t *testing.T) {
+	faketime.Test(t, testARefillDoesWithoutOneSilentNodeButNotTwo)
+}
+
+func testARefillDoesWithoutOneSilentNodeButNotTwo(t *testing.T) {
 	c, _, _ := filled(t, 5)
 	n := c.nodes[0]
 	c.stop(c.nodes[1])
@@ -54,6 +63,10 @@ func TestARefillDoesWithoutOneSilentNodeButNotTwo(t *testing.T) {
 // A save is acknowledged at two copies, so the silent node may have the only other one. An
 // operator who is told that the first disk is refilled may go on to empty the second.
 func TestNewNodesAreNotRefilledWhileTheOnlyOldOneIsSilent(t *testing.T) {
+	faketime.Test(t, testNewNodesAreNotRefilledWhileTheOnlyOldOneIsSilent)
+}
+
+func testNewNodesAreNotRefilledWhileTheOnlyOldOneIsSilent(t *testing.T) {
 	c := newCluster(t, 3)
 	old, added := c.nodes[0], c.nodes[1:]
 	c.cutPower(c.nodes...)
@@ -80,6 +93,10 @@ func TestNewNodesAreNotRefilledWhileTheOnlyOldOneIsSilent(t *testing.T) {
 }
 
 func TestAnEmptiedDiskIsNotRefilledWhileASilentNodeMayHaveItsBlocks(t *testing.T) {
+	faketime.Test(t, testAnEmptiedDiskIsNotRefilledWhileASilentNodeMayHaveItsBlocks)
+}
+
+func testAnEmptiedDiskIsNotRefilledWhileASilentNodeMayHaveItsBlocks(t *testing.T) {
 	c := newCluster(t, 5)
 	emptied := c.nodes[0]
 	silent := c.nodes[1]
@@ -120,6 +137,10 @@ func TestAnEmptiedDiskIsNotRefilledWhileASilentNodeMayHaveItsBlocks(t *testing.T
 }
 
 func TestARoundThatCannotListAPackRefillsNobody(t *testing.T) {
+	faketime.Test(t, testARoundThatCannotListAPackRefillsNobody)
+}
+
+func testARoundThatCannotListAPackRefillsNobody(t *testing.T) {
 	var failing atomic.Bool
 	c := newCluster(t, 2, failingReads(&failing))
 	holder := c.nodes[0]
@@ -158,6 +179,10 @@ func TestARoundThatCannotListAPackRefillsNobody(t *testing.T) {
 }
 
 func TestANodeThatIsPutBackAfterDrainingIsRefilledFirst(t *testing.T) {
+	faketime.Test(t, testANodeThatIsPutBackAfterDrainingIsRefilledFirst)
+}
+
+func testANodeThatIsPutBackAfterDrainingIsRefilledFirst(t *testing.T) {
 	c, _, names := filled(t, 3)
 	for _, n := range c.nodes {
 		c.eventually("a node is refilled", n.Refilled)
@@ -194,6 +219,10 @@ func TestANodeThatIsPutBackAfterDrainingIsRefilledFirst(t *testing.T) {
 }
 
 func TestNodesThatDifferOnlyInAnAddressRefillEachOther(t *testing.T) {
+	faketime.Test(t, testNodesThatDifferOnlyInAnAddressRefillEachOther)
+}
+
+func testNodesThatDifferOnlyInAnAddressRefillEachOther(t *testing.T) {
 	c, _, _ := filled(t, 3)
 	n := c.nodes[0]
 	c.wipe(n)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 func (c *cluster) tellsSizesWithANodeDown() {
@@ -27,5 +28,7 @@ func (c *cluster) tellsSizesWithANodeDown() {
 	}
 }
 
-func TestSizesOnDisks(t *testing.T) { newCluster(t, 5).tellsSizesWithANodeDown() }
+func TestSizesOnDisks(t *testing.T) { faketime.Test(t, testSizesOnDisks) }
+
+func testSizesOnDisks(t *testing.T) { newCluster(t, 5).tellsSizesWithANodeDown() }
 func TestSizesInS3(t *testing.T)    { newCluster(t, 2, onS3(t)).tellsSizesWithANodeDown() }

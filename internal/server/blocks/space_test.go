@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
@@ -23,7 +24,7 @@ func TestANodeWithRoomKnowsWhenTheClusterIsFull(t *testing.T) {
 		"one node is left to take blocks": {3, []format.NodeID{2}},
 		"most voters are full":            {5, []format.NodeID{0, 1, 2}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			var full sync.Map
 			c := newCluster(t, test.nodes, func(c *cluster) {
 				c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
@@ -44,7 +45,11 @@ func TestANodeWithRoomKnowsWhenTheClusterIsFull(t *testing.T) {
 }
 
 func TestTinyBlocksFillANodeBeforeTheyTakeItsMemory(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testTinyBlocksFillANodeBeforeTheyTakeItsMemory)
+}
+
+func testTinyBlocksFillANodeBeforeTheyTakeItsMemory(t *testing.T) {
+	faketime.Parallel(t)
 	const limit = 1000
 	c := newCluster(t, 1, func(c *cluster) { c.indexMemory = limit * indexBytes })
 	n, client := c.nodes[0], c.client()
@@ -82,7 +87,11 @@ func TestNoSaveIsRefusedOnAnOldReportOfAFullDisk(t *testing.T) {
 }
 
 func TestANodeDrainsThoughTheOwnersThatHoldItsBlocksAreFull(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeDrainsThoughTheOwnersThatHoldItsBlocksAreFull)
+}
+
+func testANodeDrainsThoughTheOwnersThatHoldItsBlocksAreFull(t *testing.T) {
+	faketime.Parallel(t)
 	var full sync.Map
 	c := newCluster(t, 4, func(c *cluster) {
 		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
@@ -104,7 +113,11 @@ func TestANodeDrainsThoughTheOwnersThatHoldItsBlocksAreFull(t *testing.T) {
 
 // Blocks that two full nodes own are also on nodes that stand in, and a new disk there must get them back.
 func TestDisksCanBeReplacedInTurnWhileTwoOthersAreFull(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testDisksCanBeReplacedInTurnWhileTwoOthersAreFull)
+}
+
+func testDisksCanBeReplacedInTurnWhileTwoOthersAreFull(t *testing.T) {
+	faketime.Parallel(t)
 	var full sync.Map
 	c := newCluster(t, 5, func(c *cluster) {
 		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
@@ -141,7 +154,11 @@ func TestDisksCanBeReplacedInTurnWhileTwoOthersAreFull(t *testing.T) {
 }
 
 func TestAFullNodeSpendsItsReserveOnlyOnBlocksThatTheOthersLack(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAFullNodeSpendsItsReserveOnlyOnBlocksThatTheOthersLack)
+}
+
+func testAFullNodeSpendsItsReserveOnlyOnBlocksThatTheOthersLack(t *testing.T) {
+	faketime.Parallel(t)
 	var full sync.Map
 	c := newCluster(t, 3, func(c *cluster) {
 		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
@@ -171,7 +188,11 @@ func TestAFullNodeSpendsItsReserveOnlyOnBlocksThatTheOthersLack(t *testing.T) {
 }
 
 func TestNodesWithRoomStandInAtOnceForFullOwnersOfASmallBlock(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNodesWithRoomStandInAtOnceForFullOwnersOfASmallBlock)
+}
+
+func testNodesWithRoomStandInAtOnceForFullOwnersOfASmallBlock(t *testing.T) {
+	faketime.Parallel(t)
 	var full sync.Map
 	c := newCluster(t, 7, func(c *cluster) {
 		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
@@ -102,8 +103,8 @@ func sweepRacesWithDeduplication(c *cluster) {
 }
 
 func TestAUseFollowsABlockToItsNewOwners(t *testing.T) {
-	t.Run("remembered", func(t *testing.T) { useFollowsBlock(t, false) })
-	t.Run("forgotten in a restart", func(t *testing.T) { useFollowsBlock(t, true) })
+	faketime.Run(t, "remembered", func(t *testing.T) { useFollowsBlock(t, false) })
+	faketime.Run(t, "forgotten in a restart", func(t *testing.T) { useFollowsBlock(t, true) })
 }
 
 func useFollowsBlock(t *testing.T, restart bool) {
@@ -139,7 +140,11 @@ func (c *cluster) copied() (copies int64) {
 }
 
 func TestRepairDoesNotBringBackGarbage(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testRepairDoesNotBringBackGarbage)
+}
+
+func testRepairDoesNotBringBackGarbage(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3)
 	blocks, names := someBlocks(300, 100)
 	for _, n := range c.nodes {

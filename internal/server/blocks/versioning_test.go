@@ -6,10 +6,12 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
 
 func TestABucketWithNoVersioningServesAndFreesNothingUntilItHasSome(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for _, setting := range []memorys3.Versioning{memorys3.Never, memorys3.Suspended} {
 		store, config := memorys3.Start(t)

@@ -4,9 +4,13 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
-func TestPutWholeWaitsForEveryCopy(t *testing.T) {
+func TestPutWholeWaitsForEveryCopy(t *testing.T) { faketime.Test(t, testPutWholeWaitsForEveryCopy) }
+
+func testPutWholeWaitsForEveryCopy(t *testing.T) {
 	c := newCluster(t, 3)
 	blocks, names := someBlocks(5, 100)
 	c.stop(c.nodes[2])

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
@@ -51,7 +52,11 @@ func (c *cluster) plantInZone(zone format.FailureZone, blocks [][]byte) {
 }
 
 func TestNoPutIsConfirmedByOneZoneAlone(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNoPutIsConfirmedByOneZoneAlone)
+}
+
+func testNoPutIsConfirmedByOneZoneAlone(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 9, threeZones)
 	for _, n := range c.inZones("1", "2") {
 		c.stop(n)
@@ -95,7 +100,11 @@ func TestTheLogIsNotCutOnTheWordOfOneZone(t *testing.T) {
 }
 
 func TestSavesGoOnWithoutAZoneAndCopiesBecomeWhole(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testSavesGoOnWithoutAZoneAndCopiesBecomeWhole)
+}
+
+func testSavesGoOnWithoutAZoneAndCopiesBecomeWhole(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 9, threeZones, func(c *cluster) { c.timing.dead = time.Second })
 	client := c.client()
 	blocks, names := someBlocks(200, 1000)
@@ -119,7 +128,11 @@ func TestSavesGoOnWithoutAZoneAndCopiesBecomeWhole(t *testing.T) {
 }
 
 func TestBlocksStayReadableWhileAClusterGetsZones(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testBlocksStayReadableWhileAClusterGetsZones)
+}
+
+func testBlocksStayReadableWhileAClusterGetsZones(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 9)
 	client := c.client()
 	blocks, names := someBlocks(300, 1000)

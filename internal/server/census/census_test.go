@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func patient(t *testing.T) context.Context {
@@ -36,7 +38,11 @@ func noise(size int) []byte {
 }
 
 func TestOnlyAnAdministratorHasTheBlocksCounted(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testOnlyAnAdministratorHasTheBlocksCounted)
+}
+
+func testOnlyAnAdministratorHasTheBlocksCounted(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 1), patient(t)
 	if _, err := c.Client("bob").CountBlocks(ctx); !errors.Is(err, client.ErrPermission) {
 		t.Errorf("got %v", err)
@@ -45,7 +51,11 @@ func TestOnlyAnAdministratorHasTheBlocksCounted(t *testing.T) {
 
 // The node is up, and holds nothing, so it is drained at once. But its real disk was only not mounted.
 func TestANodeOnTheWrongDiskIsNotRemovedWithTheOnlyCopiesOfOldVersions(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeOnTheWrongDiskIsNotRemovedWithTheOnlyCopiesOfOldVersions)
+}
+
+func testANodeOnTheWrongDiskIsNotRemovedWithTheOnlyCopiesOfOldVersions(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 1, "alice"), patient(t)
 	alice := c.Client("alice")
 	for _, size := range []int{100 << 10, 9 << 20} {
@@ -71,7 +81,11 @@ func TestANodeOnTheWrongDiskIsNotRemovedWithTheOnlyCopiesOfOldVersions(t *testin
 }
 
 func TestUpdatesThatMayRelyOnADeadNodeAreFencedBeforeItIsRemoved(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testUpdatesThatMayRelyOnADeadNodeAreFencedBeforeItIsRemoved)
+}
+
+func testUpdatesThatMayRelyOnADeadNodeAreFencedBeforeItIsRemoved(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 3, "alice"), patient(t)
 	alice := c.Client("alice")
 	fixture.Must(alice.WriteFile(ctx, "/f", noise(5<<20)))
@@ -85,6 +99,7 @@ func TestUpdatesThatMayRelyOnADeadNodeAreFencedBeforeItIsRemoved(t *testing.T) {
 }
 
 func TestVersionsThatExpireDuringACountAreNotLost(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	c, ctx := inproc.Start(t, 3), patient(t)
 	alice := c.Client("alice")

@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A store is only written while nothing reads it.
@@ -151,6 +152,7 @@ func (m *model) check(t *testing.T, size uint64) {
 }
 
 func TestEveryRetainedStateSurvivesMergesAndSweeps(t *testing.T) {
+	skip.Slow(t)
 	for seed := range seeded.Seeds(t, 3) {
 		m := &model{blocks: store{}, rand: rand.New(rand.NewPCG(seed, 0)), states: []map[Key]string{{}, {}}, Retained: Retained{Horizon: 1}}
 		m.Source = m.blocks.read

@@ -54,6 +54,13 @@ var (
 	})
 )
 
+// PrepareCodecs makes the shared compressor and decompressor now, not at their first use. Their
+// channels would otherwise belong to the synctest bubble of whichever test came first.
+func PrepareCodecs() {
+	compressor().EncodeAll(nil, nil)
+	decompressor()
+}
+
 // A Sink is where new tables go.
 type Sink struct {
 	Put       func(block []byte) error

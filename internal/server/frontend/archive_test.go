@@ -2,13 +2,13 @@ package frontend
 
 import (
 	"context"
-	"net"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -47,7 +47,7 @@ func newLibrary(t *testing.T) *library {
 
 // visit returns a device's connection, and what is closed when the front is done with it.
 func (l *library) visit(device int) (*wire.RPCClient, context.Context) {
-	listener := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := fx.Must(faketime.Listen())
 	l.t.Cleanup(func() { listener.Close() })
 	served, done := context.WithCancel(context.Background())
 	go wire.NewEndpoint(team.Node, nil).Serve(l.Frontend.ctx, listener, Services, func(c *wire.Conn) { l.Serve(c); done() })
@@ -93,6 +93,10 @@ func (l *library) must(err error) {
 }
 
 func TestOnlyCallsThatRebuildWaitForATurn(t *testing.T) {
+	faketime.Test(t, testOnlyCallsThatRebuildWaitForATurn)
+}
+
+func testOnlyCallsThatRebuildWaitForATurn(t *testing.T) {
 	l := newLibrary(t)
 	c, _ := l.visit(3)
 	l.must(l.look(c, 5))
@@ -109,7 +113,9 @@ func TestOnlyCallsThatRebuildWaitForATurn(t *testing.T) {
 	l.must(<-ended)
 }
 
-func TestAUserHasOneTurnOfTheArchive(t *testing.T) {
+func TestAUserHasOneTurnOfTheArchive(t *testing.T) { faketime.Test(t, testAUserHasOneTurnOfTheArchive) }
+
+func testAUserHasOneTurnOfTheArchive(t *testing.T) {
 	l := newLibrary(t)
 	first := l.occupy(0)
 	same, _ := l.visit(1)
@@ -125,7 +131,9 @@ func TestAUserHasOneTurnOfTheArchive(t *testing.T) {
 	}
 }
 
-func TestCallsLeaveWithTheirClient(t *testing.T) {
+func TestCallsLeaveWithTheirClient(t *testing.T) { faketime.Test(t, testCallsLeaveWithTheirClient) }
+
+func testCallsLeaveWithTheirClient(t *testing.T) {
 	l := newLibrary(t)
 	l.occupy(0)
 	l.occupy(2)
@@ -140,6 +148,10 @@ func TestCallsLeaveWithTheirClient(t *testing.T) {
 }
 
 func TestWorkStopsWhenItsClientHasGone(t *testing.T) {
+	faketime.Test(t, testWorkStopsWhenItsClientHasGone)
+}
+
+func testWorkStopsWhenItsClientHasGone(t *testing.T) {
 	l := newLibrary(t)
 	s, client := connected(l.ctx, t)
 	turn := &archivePermit{frontend: l.Frontend, conn: s.conn}

@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -30,6 +31,10 @@ func (s *rawSession) await(t *testing.T, want wire.Kind, v codec.Value) {
 }
 
 func TestABusyNodeDeclinesRequestsAndKeepsTheSession(t *testing.T) {
+	faketime.Test(t, testABusyNodeDeclinesRequestsAndKeepsTheSession)
+}
+
+func testABusyNodeDeclinesRequestsAndKeepsTheSession(t *testing.T) {
 	cluster := inproc.Start(t, 1)
 	bob := dialRaw(t, cluster, "bob")
 	var updates [2]wire.Request

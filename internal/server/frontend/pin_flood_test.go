@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/openbug"
@@ -33,6 +34,10 @@ func TestARevokedDeviceLeavesAtMostOnePin(t *testing.T) {
 
 // The cap is checked when a request arrives, so many that are in flight at once must not add up to much more.
 func TestADeviceThatFloodsItsSessionsGetsFewPins(t *testing.T) {
+	faketime.Test(t, testADeviceThatFloodsItsSessionsGetsFewPins)
+}
+
+func testADeviceThatFloodsItsSessionsGetsFewPins(t *testing.T) {
 	const sessions, inFlight, declines = 4, 8, 500
 	cluster := inproc.Start(t, 1)
 	var floods sync.WaitGroup

@@ -2,18 +2,18 @@ package frontend
 
 import (
 	"context"
-	"net"
 	"testing"
 
 	"golang.org/x/sync/semaphore"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // connected returns a session that has no more use for a turn, and its client's end.
 func connected(ctx context.Context, t *testing.T) (*session, *wire.Conn) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := faketime.Listen()
 	if err != nil {
 		t.Fatal(err)
 	}

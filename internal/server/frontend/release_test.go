@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -42,6 +43,10 @@ func awaitPins(t *testing.T, l *ledger.Ledger, want int) {
 }
 
 func TestADeviceThatReleasesNothingGetsNoMoreTickets(t *testing.T) {
+	faketime.Test(t, testADeviceThatReleasesNothingGetsNoMoreTickets)
+}
+
+func testADeviceThatReleasesNothingGetsNoMoreTickets(t *testing.T) {
 	cluster := inproc.Start(t, 1)
 	bob, l := dialRaw(t, cluster, "bob"), cluster.Frontend(0).Ledger
 	for range format.MaxDevicePins {
@@ -66,6 +71,10 @@ func TestADeviceThatReleasesNothingGetsNoMoreTickets(t *testing.T) {
 }
 
 func TestASessionThatEndsReleasesWhatItsNewestReadCovers(t *testing.T) {
+	faketime.Test(t, testASessionThatEndsReleasesWhatItsNewestReadCovers)
+}
+
+func testASessionThatEndsReleasesWhatItsNewestReadCovers(t *testing.T) {
 	cluster := inproc.Start(t, 1)
 	bob, l := dialRaw(t, cluster, "bob"), cluster.Frontend(0).Ledger
 	for range format.MaxDevicePins + 10 {
@@ -76,7 +85,9 @@ func TestASessionThatEndsReleasesWhatItsNewestReadCovers(t *testing.T) {
 }
 
 // Either would make an epoch false, and every voucher would raise an alarm against an honest node.
-func TestAFalseReleaseIsNeverOrdered(t *testing.T) {
+func TestAFalseReleaseIsNeverOrdered(t *testing.T) { faketime.Test(t, testAFalseReleaseIsNeverOrdered) }
+
+func testAFalseReleaseIsNeverOrdered(t *testing.T) {
 	cluster := inproc.Start(t, 1)
 	l := cluster.Frontend(0).Ledger
 	for name, falsify := range map[string]func(*rawSession, format.Head) *format.Structure{

@@ -11,11 +11,13 @@ import (
 	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A device stops reading its answers, and goes on sending reads that are large.
 func TestUnansweredReadsCannotFillANodesMemory(t *testing.T) {
+	skip.Slow(t)
 	cluster, ctx := inproc.Start(t, 1), t.Context()
 	alice := cluster.Client("alice")
 	var files []client.Change

@@ -9,12 +9,17 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 func TestAuditAndRecoveryNeedNothingThatHasExpired(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAuditAndRecoveryNeedNothingThatHasExpired)
+}
+
+func testAuditAndRecoveryNeedNothingThatHasExpired(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx, quiet := inproc.Start(t, 1), patient(t), func() {}
 	alice := c.Client("alice")
 	ok(t, alice.SetRetention(ctx, time.Second))
@@ -48,7 +53,11 @@ func TestAuditAndRecoveryNeedNothingThatHasExpired(t *testing.T) {
 }
 
 func TestAnAuditThatTheHorizonOvertakesGoesOn(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAnAuditThatTheHorizonOvertakesGoesOn)
+}
+
+func testAnAuditThatTheHorizonOvertakesGoesOn(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 1), patient(t)
 	alice := c.Client("alice")
 	for range 300 { // more epochs than one message holds

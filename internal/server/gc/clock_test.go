@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 const month = 31 * 24 * time.Hour
@@ -37,6 +39,7 @@ func awaitExpiry(t *testing.T, ctx context.Context, c *inproc.Cluster, period ti
 }
 
 func TestAWrongClockExpiresNothingEarly(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	const period = 8 * time.Second
 	cases := map[string]struct {
@@ -70,7 +73,11 @@ func TestAWrongClockExpiresNothingEarly(t *testing.T) {
 }
 
 func TestExpiryGoesOnAfterClocksJumpBack(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testExpiryGoesOnAfterClocksJumpBack)
+}
+
+func testExpiryGoesOnAfterClocksJumpBack(t *testing.T) {
+	faketime.Parallel(t)
 	c := inproc.Start(t, 1, "alice", "dave")
 	ctx := patient(t)
 	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
@@ -81,7 +88,11 @@ func TestExpiryGoesOnAfterClocksJumpBack(t *testing.T) {
 }
 
 func TestExpiryGoesOnWithAWipedNodeAndAStoppedOne(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testExpiryGoesOnWithAWipedNodeAndAStoppedOne)
+}
+
+func testExpiryGoesOnWithAWipedNodeAndAStoppedOne(t *testing.T) {
+	faketime.Parallel(t)
 	c := inproc.Start(t, 3, "alice", "dave")
 	ctx := patient(t)
 	ok(t, c.Client("alice").SetRetention(ctx, 2*time.Second))
@@ -100,8 +111,10 @@ func wantClockError(t *testing.T, err error) {
 	}
 }
 
-func TestASlowClientIsToldOfItsClock(t *testing.T) {
-	t.Parallel()
+func TestASlowClientIsToldOfItsClock(t *testing.T) { faketime.Test(t, testASlowClientIsToldOfItsClock) }
+
+func testASlowClientIsToldOfItsClock(t *testing.T) {
+	faketime.Parallel(t)
 	c := inproc.Start(t, 3, "alice", "bob", "dave")
 	ctx := patient(t)
 	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
@@ -128,7 +141,11 @@ func TestASlowClientIsToldOfItsClock(t *testing.T) {
 }
 
 func TestAClientWhoseClockWasFastAccusesNobody(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAClientWhoseClockWasFastAccusesNobody)
+}
+
+func testAClientWhoseClockWasFastAccusesNobody(t *testing.T) {
+	faketime.Parallel(t)
 	c := inproc.Start(t, 1, "alice", "dave", "bob")
 	ctx := patient(t)
 	ok(t, c.Client("alice").SetRetention(ctx, time.Second))

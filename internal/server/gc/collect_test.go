@@ -19,8 +19,10 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 func patient(t *testing.T) context.Context {
@@ -59,7 +61,11 @@ func outlast(t *testing.T, ctx context.Context, c *inproc.Cluster) {
 }
 
 func TestOldVersionsGoAndSnapshotsStay(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testOldVersionsGoAndSnapshotsStay)
+}
+
+func testOldVersionsGoAndSnapshotsStay(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 1), patient(t)
 	alice := c.Client("alice")
 	ok(t, alice.SetRetention(ctx, time.Second))
@@ -148,14 +154,18 @@ func (h inUse) ReadDir(name string) ([]fs.DirEntry, error) {
 }
 
 func TestDevicesComeBackAfterTheRetentionPeriod(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testDevicesComeBackAfterTheRetentionPeriod)
+}
+
+func testDevicesComeBackAfterTheRetentionPeriod(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 1, "alice", "bob", "carol", "dave", "erin"), patient(t)
 	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
 
 	// Dave leaves with updates that were ordered, and whose results he never heard.
 	var deaf atomic.Bool
 	dave := fixture.Must(client.Open(ctx, client.Options{Home: c.Home("dave"), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		conn, err := dial.TCP(ctx, addr)
 		return &deafConn{Conn: conn, deaf: &deaf}, err
 	}}))
 	fixture.Must(dave.WriteFile(ctx, "/dave", nil))
@@ -203,7 +213,11 @@ func TestDevicesComeBackAfterTheRetentionPeriod(t *testing.T) {
 }
 
 func TestAForkIsCaughtAfterTheRetentionPeriod(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAForkIsCaughtAfterTheRetentionPeriod)
+}
+
+func testAForkIsCaughtAfterTheRetentionPeriod(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 1), patient(t)
 	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
 	c.Stop(0)
@@ -223,7 +237,11 @@ func TestAForkIsCaughtAfterTheRetentionPeriod(t *testing.T) {
 }
 
 func TestNodesThatRestartOftenFreeBlocks(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNodesThatRestartOftenFreeBlocks)
+}
+
+func testNodesThatRestartOftenFreeBlocks(t *testing.T) {
+	faketime.Parallel(t)
 	const period = 8 * time.Second
 	c, ctx := inproc.Start(t, 3), patient(t)
 	alice, kept := c.Client("alice"), noise(1, 1<<20)
@@ -247,7 +265,11 @@ func TestNodesThatRestartOftenFreeBlocks(t *testing.T) {
 
 // The node's calendar moves only while the node is down, so no round falls due while it is up.
 func TestANodeThatIsDownWheneverARoundIsDueFreesBlocks(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeThatIsDownWheneverARoundIsDueFreesBlocks)
+}
+
+func testANodeThatIsDownWheneverARoundIsDueFreesBlocks(t *testing.T) {
+	faketime.Parallel(t)
 	const period = 6 * time.Second
 	c, ctx := inproc.Start(t, 1), patient(t)
 	c.HoldNodeClock(0, time.Now())
@@ -263,8 +285,10 @@ func TestANodeThatIsDownWheneverARoundIsDueFreesBlocks(t *testing.T) {
 	}
 }
 
-func TestARoundThatFailsShows(t *testing.T) {
-	t.Parallel()
+func TestARoundThatFailsShows(t *testing.T) { faketime.Test(t, testARoundThatFailsShows) }
+
+func testARoundThatFailsShows(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 2), patient(t)
 	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
 	c.CloseClient("alice")

@@ -7,12 +7,17 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 func TestContentsLastAsLongAsTheirLastName(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testContentsLastAsLongAsTheirLastName)
+}
+
+func testContentsLastAsLongAsTheirLastName(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 1), patient(t)
 	alice := c.Client("alice")
 	ok(t, alice.SetRetention(ctx, time.Second))

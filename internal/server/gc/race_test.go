@@ -21,6 +21,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -120,6 +121,7 @@ func (r *racer) check(t *testing.T, v *client.View, files map[string]uint64) {
 }
 
 func TestSweepsFreeNothingThatIsNeededUnderFaults(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("it takes half a minute")
 	}

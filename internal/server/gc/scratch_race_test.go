@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 // The administrator's client looks for scratch files before it removes the rule, so only apply sees one that is saved meanwhile.
 func TestNoScratchFileIsSavedAsItsRuleGoes(t *testing.T) {
+	faketime.Test(t, testNoScratchFileIsSavedAsItsRuleGoes)
+}
+
+func testNoScratchFileIsSavedAsItsRuleGoes(t *testing.T) {
 	c, ctx := startWithCache(t)
 	alice, bob := c.Client("alice"), c.Client("bob")
 	for i := range 100 {

@@ -15,15 +15,17 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // startWithCache makes a scratch /cache for bob. Only he works, so no history expires.
 func startWithCache(t *testing.T) (*inproc.Cluster, context.Context) {
-	t.Parallel()
+	faketime.Parallel(t)
 	c := inproc.Start(t, 1)
 	ctx := patient(t)
 	alice := c.Client("alice")
@@ -41,6 +43,10 @@ func collectOften(t *testing.T, ctx context.Context, c *inproc.Cluster) {
 }
 
 func TestScratchContentsGoAndAllOthersStay(t *testing.T) {
+	faketime.Test(t, testScratchContentsGoAndAllOthersStay)
+}
+
+func testScratchContentsGoAndAllOthersStay(t *testing.T) {
 	c, ctx := startWithCache(t)
 	bob := c.Client("bob")
 	lasting := map[string][]byte{"/source": noise(1, 2<<20), "/cache/live": noise(2, 2<<20)}
@@ -83,7 +89,11 @@ func TestScratchContentsGoAndAllOthersStay(t *testing.T) {
 }
 
 func TestLosingAPresentScratchFileIsTampering(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testLosingAPresentScratchFileIsTampering)
+}
+
+func testLosingAPresentScratchFileIsTampering(t *testing.T) {
+	faketime.Parallel(t)
 	c := inproc.Start(t, 1)
 	ctx := patient(t)
 	alice := c.Client("alice")
@@ -111,6 +121,7 @@ func TestLosingAPresentScratchFileIsTampering(t *testing.T) {
 
 // A file is evicted and freed after the backup has fetched the ledger that lists it.
 func TestABackupListsNoScratchFileThatItLacks(t *testing.T) {
+	skip.Slow(t)
 	c, ctx := startWithCache(t)
 	bob := c.Client("bob")
 	const files, size = 80, 400 << 10 // more than a backup fetches at once
@@ -149,6 +160,10 @@ func TestABackupListsNoScratchFileThatItLacks(t *testing.T) {
 
 // Once its rule had gone, a scratch file could be moved anywhere, and snapshots lost its contents.
 func TestNoScratchFileOutlastsItsRule(t *testing.T) {
+	faketime.Test(t, testNoScratchFileOutlastsItsRule)
+}
+
+func testNoScratchFileOutlastsItsRule(t *testing.T) {
 	c, ctx := startWithCache(t)
 	alice, bob := c.Client("alice"), c.Client("bob")
 	fixture.Must(bob.Apply(ctx, client.Mkdir("/cache/dir", client.Attr{})))

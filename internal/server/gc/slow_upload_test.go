@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
@@ -21,8 +22,10 @@ func (wait stall) Read([]byte) (int, error) {
 }
 
 // The upload stalls until the node has freed garbage that is newer than the upload's first blocks, twice over.
-func TestAnOpenUploadKeepsItsBlocks(t *testing.T) {
-	t.Parallel()
+func TestAnOpenUploadKeepsItsBlocks(t *testing.T) { faketime.Test(t, testAnOpenUploadKeepsItsBlocks) }
+
+func testAnOpenUploadKeepsItsBlocks(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 1), patient(t)
 	alice, bob := c.Client("alice"), c.Client("bob")
 	ok(t, alice.SetRetention(ctx, 4*time.Second))
@@ -43,7 +46,11 @@ func TestAnOpenUploadKeepsItsBlocks(t *testing.T) {
 
 // The line of an uploader is dead for a whole round, just before it sends the last block.
 func TestAnUpdateIsVoidIfItsRootIsNewAndItsLeavesAreSwept(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAnUpdateIsVoidIfItsRootIsNewAndItsLeavesAreSwept)
+}
+
+func testAnUpdateIsVoidIfItsRootIsNewAndItsLeavesAreSwept(t *testing.T) {
+	faketime.Parallel(t)
 	c, ctx := inproc.Start(t, 1, "alice"), patient(t)
 	alice, blocks := c.Client("alice"), blocksOf(t, c.Home("alice"))
 	content := fixture.Must(alice.Upload(ctx, "/slow", bytes.NewReader(noise(9, 5<<20))))

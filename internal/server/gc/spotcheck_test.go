@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -60,6 +61,7 @@ func stallBob(t *testing.T, ctx context.Context, c *inproc.Cluster) {
 }
 
 func TestHonestServersEndTheStallOfASpotCheck(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("a pick takes seconds to become overdue")

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/blocks"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/node"
@@ -124,6 +125,7 @@ func (u *bucketUser) refusesToSweep(store *memorys3.Store) {
 }
 
 func TestAFileSystemDoesNotSweepAnothersBucket(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	store, config := memorys3.Start(t)
 	first := newBucketUser(t, config)
@@ -142,6 +144,7 @@ func TestAFileSystemDoesNotSweepAnothersBucket(t *testing.T) {
 
 // The node comes back with an old copy of its disk, which knows nothing of the files.
 func TestANodeWithAnOldDiskDoesNotSweepItsBucket(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	store, config := memorys3.Start(t)
 	u := newBucketUser(t, config)

@@ -15,6 +15,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/ledger"
@@ -22,12 +23,20 @@ import (
 
 // No earlier state can be read without the cold history that the cluster loses here.
 func TestABackupThatLacksColdHistoryKeepsTheWholeOne(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testABackupThatLacksColdHistoryKeepsTheWholeOne)
+}
+
+func testABackupThatLacksColdHistoryKeepsTheWholeOne(t *testing.T) {
+	faketime.Parallel(t)
 	checkWholeBackupOutlasts(t, func(c *coldCluster, _ *format.Genesis) { fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks"))) })
 }
 
 func TestABackupThatLacksTheFirstWarmStateKeepsTheWholeOne(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testABackupThatLacksTheFirstWarmStateKeepsTheWholeOne)
+}
+
+func testABackupThatLacksTheFirstWarmStateKeepsTheWholeOne(t *testing.T) {
+	faketime.Parallel(t)
 	checkWholeBackupOutlasts(t, loseFirstWarmState)
 }
 
@@ -68,7 +77,11 @@ func checkWholeBackupOutlasts(t *testing.T, lose func(*coldCluster, *format.Gene
 }
 
 func TestUnvouchedHistoryExpiresBesideAColdSnapshot(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testUnvouchedHistoryExpiresBesideAColdSnapshot)
+}
+
+func testUnvouchedHistoryExpiresBesideAColdSnapshot(t *testing.T) {
+	faketime.Parallel(t)
 	c := startCold(t, 1, nil)
 	alice := c.Client("alice")
 	fx.Must(0, alice.AddSnapshot(c.ctx, "kept", fx.Must(alice.ViewAt(c.ctx, c.epochs[0]))))

@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
@@ -78,7 +79,11 @@ func (c *coldCluster) backupJob() *backup.Job {
 }
 
 func TestColdHistoryOutlastsEveryDisk(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testColdHistoryOutlastsEveryDisk)
+}
+
+func testColdHistoryOutlastsEveryDisk(t *testing.T) {
+	faketime.Parallel(t)
 	const nodes = 4
 	c := startCold(t, nodes, nil)
 	for n := range nodes {
@@ -101,8 +106,10 @@ func TestColdHistoryIsInTheObjectStore(t *testing.T) {
 	c.checkPast()
 }
 
-func TestABackupHoldsColdHistory(t *testing.T) {
-	t.Parallel()
+func TestABackupHoldsColdHistory(t *testing.T) { faketime.Test(t, testABackupHoldsColdHistory) }
+
+func testABackupHoldsColdHistory(t *testing.T) {
+	faketime.Parallel(t)
 	c := startCold(t, 1, nil)
 	c.CloseClient("alice")
 	c.CloseClient("bob")
@@ -120,7 +127,11 @@ func TestABackupHoldsColdHistory(t *testing.T) {
 }
 
 func TestLostColdHistoryIsReportedAndStopsNoWork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testLostColdHistoryIsReportedAndStopsNoWork)
+}
+
+func testLostColdHistoryIsReportedAndStopsNoWork(t *testing.T) {
+	faketime.Parallel(t)
 	c := startCold(t, 1, nil)
 	c.Stop(0)
 	fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks")))

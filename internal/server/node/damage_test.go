@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/backup"
@@ -23,7 +24,11 @@ import (
 )
 
 func TestTwoDamagedLedgersAndANewDiskLoseNothing(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testTwoDamagedLedgersAndANewDiskLoseNothing)
+}
+
+func testTwoDamagedLedgersAndANewDiskLoseNothing(t *testing.T) {
+	faketime.Parallel(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	c, _ := damageEveryLedger(ctx, t)
@@ -39,7 +44,11 @@ func TestTwoDamagedLedgersAndANewDiskLoseNothing(t *testing.T) {
 
 // Between them the two damaged ledgers hold everything.
 func TestAWholeLedgerIsMadeFromDamagedOnes(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAWholeLedgerIsMadeFromDamagedOnes)
+}
+
+func testAWholeLedgerIsMadeFromDamagedOnes(t *testing.T) {
+	faketime.Parallel(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	c, genesis := damageEveryLedger(ctx, t)

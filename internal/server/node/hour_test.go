@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/ledger"
@@ -27,6 +28,10 @@ type traffic struct{ users, files, epochs, updates int }
 
 // No writer is online, and the reader has been away for all of the traffic.
 func TestAProtectedReadSkipsOtherTraffic(t *testing.T) {
+	faketime.Test(t, testAProtectedReadSkipsOtherTraffic)
+}
+
+func testAProtectedReadSkipsOtherTraffic(t *testing.T) {
 	size := traffic{users: 10, files: 1000, epochs: 2000, updates: 4000}
 	if *hour {
 		size = traffic{users: 4000, files: 200_000, epochs: 1_400_000, updates: 3000 * 3600}

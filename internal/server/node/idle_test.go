@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
@@ -13,6 +14,10 @@ import (
 )
 
 func TestEveryNodeKnowsWhetherTheClusterIsIdle(t *testing.T) {
+	faketime.Test(t, testEveryNodeKnowsWhetherTheClusterIsIdle)
+}
+
+func testEveryNodeKnowsWhetherTheClusterIsIdle(t *testing.T) {
 	c := inproc.Start(t, 3, "reader", "mover")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

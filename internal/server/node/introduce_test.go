@@ -10,12 +10,17 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func TestAStrangerCannotIntroduceItselfAsANode(t *testing.T) {
+	faketime.Test(t, testAStrangerCannotIntroduceItselfAsANode)
+}
+
+func testAStrangerCannotIntroduceItselfAsANode(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	dir := t.TempDir()
@@ -90,7 +95,7 @@ func (th thief) introduce(conn *wire.Conn, p *state.Policy) {
 // A node with an empty ledger has only the first policy, in which no key has been revoked yet.
 func TestANodeThatKnowsItIsBehindHearsNoIntroduction(t *testing.T) {
 	for id, name := range []string{"the founder", "a later node"} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			config, _, th := foundWithAStolenKey(ctx, t)
@@ -119,6 +124,10 @@ func TestANodeThatKnowsItIsBehindHearsNoIntroduction(t *testing.T) {
 
 // The amendment in between could be the revocation of the stolen key.
 func TestAnIntroductionIsVoidOnceThePolicyHasChanged(t *testing.T) {
+	faketime.Test(t, testAnIntroductionIsVoidOnceThePolicyHasChanged)
+}
+
+func testAnIntroductionIsVoidOnceThePolicyHasChanged(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	config, alices, th := foundWithAStolenKey(ctx, t)

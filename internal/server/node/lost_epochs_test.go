@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/backup"
@@ -82,7 +83,11 @@ func startLosing(t *testing.T) (ctx context.Context, c *inproc.Cluster, job *bac
 }
 
 func TestAnAuditGetsPastEpochsThatAllHaveLost(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAnAuditGetsPastEpochsThatAllHaveLost)
+}
+
+func testAnAuditGetsPastEpochsThatAllHaveLost(t *testing.T) {
+	faketime.Parallel(t)
 	ctx, c, job, lost := startLosing(t)
 	alice := c.Client("alice")
 	saved := fx.Must(alice.WriteFile(ctx, "/later", nil))
@@ -120,7 +125,11 @@ func TestAnAuditGetsPastEpochsThatAllHaveLost(t *testing.T) {
 }
 
 func TestABackupGetsPastEpochsThatAllHaveLost(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testABackupGetsPastEpochsThatAllHaveLost)
+}
+
+func testABackupGetsPastEpochsThatAllHaveLost(t *testing.T) {
+	faketime.Parallel(t)
 	ctx, c, job, _ := startLosing(t)
 	saved := fx.Must(c.Client("alice").WriteFile(ctx, "/later", []byte("later")))
 	nodes := job.Genesis.Amendment.Nodes

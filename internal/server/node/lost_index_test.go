@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // saveLargeFile saves one that has an index.
@@ -29,6 +30,7 @@ func (u *bucketUser) flipBits(store *memorys3.Store) {
 
 // For a while the object store gives wrong bytes, so the node cannot tell which blocks a large file is made of.
 func TestASweepSparesAFileWhoseIndexCannotBeRead(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	store, config := memorys3.Start(t)
 	u := newBucketUser(t, config)
@@ -54,6 +56,7 @@ func TestASweepSparesAFileWhoseIndexCannotBeRead(t *testing.T) {
 }
 
 func TestASweepSparesASnapshotWhoseIndexCannotBeRead(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	store, config := memorys3.Start(t)
 	u := newBucketUser(t, config)

@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 func TestAPurgeErasesWhatItFindsBesideLostHistory(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAPurgeErasesWhatItFindsBesideLostHistory)
+}
+
+func testAPurgeErasesWhatItFindsBesideLostHistory(t *testing.T) {
+	faketime.Parallel(t)
 	c := startCold(t, 1, nil)
 	c.Stop(0)
 	fx.Must(0, os.RemoveAll(filepath.Join(c.data(0), "blocks")))
@@ -40,7 +45,11 @@ func (c *coldCluster) restartWarmFor(d time.Duration) {
 }
 
 func TestALostBlockOfColdHistoryLeavesSnapshotsReadable(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALostBlockOfColdHistoryLeavesSnapshotsReadable)
+}
+
+func testALostBlockOfColdHistoryLeavesSnapshotsReadable(t *testing.T) {
+	faketime.Parallel(t)
 	c := startCold(t, 1, nil)
 	alice := c.Client("alice")
 	briefly := c.WarmFor
@@ -64,7 +73,11 @@ func TestALostBlockOfColdHistoryLeavesSnapshotsReadable(t *testing.T) {
 }
 
 func TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks)
+}
+
+func testASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks(t *testing.T) {
+	faketime.Parallel(t)
 	c := startCold(t, 1, nil)
 	alice := c.Client("alice")
 	snapshot := fx.Must(alice.ViewAt(c.ctx, c.epochs[0]))

@@ -9,12 +9,17 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 // A node meets the damage as it admits an update, or in the middle of applying it.
 func TestNodesWhosePagesAreDamagedMakeThemAnewAndStillAgree(t *testing.T) {
+	faketime.Test(t, testNodesWhosePagesAreDamagedMakeThemAnewAndStillAgree)
+}
+
+func testNodesWhosePagesAreDamagedMakeThemAnewAndStillAgree(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	const files = 100

@@ -7,9 +7,11 @@ import (
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestSmallFilesInALargeClusterGetThreeCopiesAndOutliveItsRestart(t *testing.T) {
+	skip.Slow(t)
 	const nodes, files = 16, 40
 	c, ctx := inproc.Start(t, nodes, "writer", "reader"), t.Context()
 	for i := range files {

@@ -8,12 +8,15 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
-func TestAPurgeReachesColdHistory(t *testing.T) {
-	t.Parallel()
+func TestAPurgeReachesColdHistory(t *testing.T) { faketime.Test(t, testAPurgeReachesColdHistory) }
+
+func testAPurgeReachesColdHistory(t *testing.T) {
+	faketime.Parallel(t)
 	c := startCold(t, 1, nil)
 	alice := c.Client("alice")
 	fx.Must(0, alice.Purge(c.ctx, fx.Must(alice.PlanPurge(c.ctx, "/plan"))))
@@ -28,7 +31,11 @@ func TestAPurgeReachesColdHistory(t *testing.T) {
 
 // A missing index otherwise stops all collection, for as long as a snapshot has its file.
 func TestTheRestOfAPurgedFileIsCollectedThoughASnapshotHasIt(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testTheRestOfAPurgedFileIsCollectedThoughASnapshotHasIt)
+}
+
+func testTheRestOfAPurgedFileIsCollectedThoughASnapshotHasIt(t *testing.T) {
+	faketime.Parallel(t)
 	c := inproc.Start(t, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

@@ -10,10 +10,12 @@ import (
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/node"
 )
 
 func TestARejoinKeepsTheSmallFilesThatOnlyItsLogHas(t *testing.T) {
+	skip.Slow(t)
 	for _, nodes := range []int{3, 16} { // in entries, and in parcels
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			c := inproc.Start(t, nodes, "writer", "reader")

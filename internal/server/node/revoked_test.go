@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
@@ -17,6 +18,10 @@ import (
 
 // A snapshot replaces the front, which alone knows whose connections to close at a revocation.
 func TestNoConnectionForBlocksOutlivesTheFrontThatAdmittedIt(t *testing.T) {
+	faketime.Test(t, testNoConnectionForBlocksOutlivesTheFrontThatAdmittedIt)
+}
+
+func testNoConnectionForBlocksOutlivesTheFrontThatAdmittedIt(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	dir, alices := t.TempDir(), filepath.Join(t.TempDir(), "alice")

@@ -13,10 +13,12 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The holder's renewals wait behind its update, whose blocks take the node longer than a lock's term.
 func TestALockOutlastsTheCheckOfItsHoldersBlocks(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	store, s3 := memorys3.Start(t)
 	u := newBucketUser(t, s3)

@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // submitSmallFiles submits one update with so many blocks that they must go to the object store.
@@ -28,6 +29,7 @@ func (u *bucketUser) submitSmallFiles(c *client.Client, count int) *client.Pendi
 
 // The blocks take over six seconds, which is longer than a device waits for an answer.
 func TestAnUpdateIsSavedHoweverLongItsBlocksTake(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	store, s3 := memorys3.Start(t)
 	store.SetLatency(50 * time.Millisecond)
@@ -73,6 +75,7 @@ func TestWorkOnAnUpdatesBlocksOutlastsItsClient(t *testing.T) {
 }
 
 func TestSmallSavesGoOnAfterOneThatNeededASilentStore(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	store, s3 := memorys3.Start(t)
 	u := newBucketUser(t, s3)

@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/server/ledger"
@@ -127,8 +128,8 @@ func TestASuccessorStandsWhereTheDamagedLedgerStood(t *testing.T) {
 			p.start(0, 1)
 		},
 	} {
-		t.Run("the others "+name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, "the others "+name, func(t *testing.T) {
+			faketime.Parallel(t)
 			p := startPair(t)
 			p.save("/file")
 			p.stop(0, 1)
@@ -144,7 +145,11 @@ func TestASuccessorStandsWhereTheDamagedLedgerStood(t *testing.T) {
 }
 
 func TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADamagedLedgerIsNotReplacedByOneOfAnotherHistory)
+}
+
+func testADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
+	faketime.Parallel(t)
 	p := startPair(t)
 	p.fork()
 	for i := range p.nodes { // so that no leader is elected
@@ -159,7 +164,11 @@ func TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
 }
 
 func TestALedgerWhoseHeadCannotBeReadIsReplacedByTheLeaders(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALedgerWhoseHeadCannotBeReadIsReplacedByTheLeaders)
+}
+
+func testALedgerWhoseHeadCannotBeReadIsReplacedByTheLeaders(t *testing.T) {
+	faketime.Parallel(t)
 	p := startPair(t)
 	p.save("/file")
 	head := p.head(0)
@@ -171,7 +180,11 @@ func TestALedgerWhoseHeadCannotBeReadIsReplacedByTheLeaders(t *testing.T) {
 }
 
 func TestALedgerOfAnotherHistoryIsSetAsideForTheLeaders(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALedgerOfAnotherHistoryIsSetAsideForTheLeaders)
+}
+
+func testALedgerOfAnotherHistoryIsSetAsideForTheLeaders(t *testing.T) {
+	faketime.Parallel(t)
 	p := startPair(t)
 	p.fork()
 	fx.Must(0, os.Rename(p.path(1, ledgerFolder), p.path(0, "foreign")))
@@ -190,7 +203,11 @@ func TestALedgerOfAnotherHistoryIsSetAsideForTheLeaders(t *testing.T) {
 }
 
 func TestResumingLeavesANodeAloneThatHasCaughtUp(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumingLeavesANodeAloneThatHasCaughtUp)
+}
+
+func testResumingLeavesANodeAloneThatHasCaughtUp(t *testing.T) {
+	faketime.Parallel(t)
 	p := startPair(t)
 	p.save("/file")
 	n, r := p.nodes[0], p.replica(0)
@@ -228,7 +245,11 @@ func TestANodeDoesNotResumeWhileItCatchesUp(t *testing.T) {
 }
 
 func TestALedgerIsPutBackIfACrashCameBeforeItsSuccessor(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALedgerIsPutBackIfACrashCameBeforeItsSuccessor)
+}
+
+func testALedgerIsPutBackIfACrashCameBeforeItsSuccessor(t *testing.T) {
+	faketime.Parallel(t)
 	for _, name := range []string{"ledger.old", ownDamaged} {
 		p := startPair(t)
 		saved := p.save("/file")
@@ -248,7 +269,11 @@ func (p *pair) spoil(node int, name string) {
 
 // The node has set its ledger aside. The empty one that it began instead is then damaged too.
 func TestALedgerThatWasSetAsideOutlastsAnEmptyOne(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALedgerThatWasSetAsideOutlastsAnEmptyOne)
+}
+
+func testALedgerThatWasSetAsideOutlastsAnEmptyOne(t *testing.T) {
+	faketime.Parallel(t)
 	p := startPair(t)
 	saved := p.save("/file")
 	p.stop(0, 1)
@@ -288,7 +313,11 @@ func (p *pair) fork() {
 }
 
 func TestANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverResumesIt(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverResumesIt)
+}
+
+func testANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverResumesIt(t *testing.T) {
+	faketime.Parallel(t)
 	p := startPair(t)
 	p.fork()
 	fx.Must(0, os.Rename(p.path(1, ledgerFolder), p.path(0, "foreign")))
@@ -315,7 +344,11 @@ func TestNoLedgerThatWasKeptIsDeletedToMakeRoomForAnother(t *testing.T) {
 }
 
 func TestANodeThatWasAwayGoesOnInItsOwnLedger(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeThatWasAwayGoesOnInItsOwnLedger)
+}
+
+func testANodeThatWasAwayGoesOnInItsOwnLedger(t *testing.T) {
+	faketime.Parallel(t)
 	p := startPair(t)
 	p.save("/first")
 	p.stop(1)
@@ -336,7 +369,11 @@ func TestANodeThatWasAwayGoesOnInItsOwnLedger(t *testing.T) {
 
 // Node 1 has a new disk, and no room for old history.
 func TestALeavingNodeIsNotDrainedWhileOthersLackItsHistory(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALeavingNodeIsNotDrainedWhileOthersLackItsHistory)
+}
+
+func testALeavingNodeIsNotDrainedWhileOthersLackItsHistory(t *testing.T) {
+	faketime.Parallel(t)
 	p := startPair(t)
 	p.save("/file")
 	leaving := p.nodes[0]
@@ -362,7 +399,11 @@ func TestALeavingNodeIsNotDrainedWhileOthersLackItsHistory(t *testing.T) {
 }
 
 func TestADamagedLedgerStaysInUseIfNoSuccessorCanBeMade(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADamagedLedgerStaysInUseIfNoSuccessorCanBeMade)
+}
+
+func testADamagedLedgerStaysInUseIfNoSuccessorCanBeMade(t *testing.T) {
+	faketime.Parallel(t)
 	p := startPair(t)
 	saved := p.save("/file")
 	n, r := p.nodes[0], p.replica(0)

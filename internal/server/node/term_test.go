@@ -6,13 +6,18 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 func TestANodesLedgerRecordsTheTermOfItsLastEntry(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodesLedgerRecordsTheTermOfItsLastEntry)
+}
+
+func testANodesLedgerRecordsTheTermOfItsLastEntry(t *testing.T) {
+	faketime.Parallel(t)
 	c := inproc.Start(t, 1, "alice")
 	first := c.Stats(0).Log.Term
 	fx.Must(c.Client("alice").WriteFile(t.Context(), "/file", nil))

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/ledger"
@@ -23,7 +24,11 @@ import (
 // The history that made two directories has expired, and the log has lost its start. Two nodes
 // each have a bad bit in another of the directories, so that neither ledger opens. The third has a new disk.
 func TestLedgersThatDoNotOpenAreMadeWholeFromEachOther(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testLedgersThatDoNotOpenAreMadeWholeFromEachOther)
+}
+
+func testLedgersThatDoNotOpenAreMadeWholeFromEachOther(t *testing.T) {
+	faketime.Parallel(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	c := inproc.Start(t, 3, "alice")

@@ -6,9 +6,11 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestANodeServesFromABucketWithNoVersioningAndSaysWhatToTurnOn(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	store, config := memorys3.Start(t)
 	store.SetVersioning(memorys3.Never)

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"strings"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // electForeigner restarts three voters, gives the last the state of another history, and has that one elected.
@@ -45,7 +47,11 @@ func replaceForeigners(c *cluster, foreigners ...*testNode) {
 }
 
 func TestAVoterWithAnotherHistoryStopsIfItIsElected(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAVoterWithAnotherHistoryStopsIfItIsElected)
+}
+
+func testAVoterWithAnotherHistoryStopsIfItIsElected(t *testing.T) {
+	faketime.Parallel(t)
 	c, foreigner := electForeigner(t, false)
 	c.eventually("the voter is ready or has stopped", func() bool {
 		s := foreigner.status()
@@ -58,7 +64,11 @@ func TestAVoterWithAnotherHistoryStopsIfItIsElected(t *testing.T) {
 }
 
 func TestALeaderWithAnotherHistoryDoesNotWinOverAnEmptyVoter(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALeaderWithAnotherHistoryDoesNotWinOverAnEmptyVoter)
+}
+
+func testALeaderWithAnotherHistoryDoesNotWinOverAnEmptyVoter(t *testing.T) {
+	faketime.Parallel(t)
 	c, foreigner := electForeigner(t, true)
 	c.eventually("the leader is ready or says why not", func() bool {
 		s := foreigner.status()

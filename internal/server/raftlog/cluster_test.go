@@ -19,7 +19,9 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // patience is how long a test waits for what must happen in the end.
@@ -188,7 +190,7 @@ func newCluster(t testing.TB, size int, config Config) *cluster {
 // add enrols a node. Its port stays open while it is down, so that no other
 // test takes it.
 func (c *cluster) add() *testNode {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := faketime.Listen()
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -341,7 +343,7 @@ type cuttable struct {
 func (n *testNode) dial(ctx context.Context, addr string) (net.Conn, error) {
 	nodes := n.c.all()
 	to := nodes[slices.IndexFunc(nodes, func(n *testNode) bool { return n.Addr == addr })]
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := dial.TCP(ctx, addr)
 	return &cuttable{Conn: conn, c: n.c, from: n.ID, to: to.ID}, err
 }
 

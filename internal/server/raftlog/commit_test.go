@@ -1,12 +1,12 @@
 package raftlog
 
 import (
-	"net"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -80,8 +80,8 @@ func TestWhatAFollowerCounts(t *testing.T) {
 		{name: "the leader has restarted", words: []int{0, 1, 2, 3}, asker: 1},
 		{name: "a follower has restarted", words: []int{0, 1}, asker: 2, told: true},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, c.name, func(t *testing.T) {
+			faketime.Parallel(t)
 			l, e := newLone(t), new(pb.Entry)
 			voters, term := append([]*peer{l.lead}, l.others...), l.next.term
 			var words []*peer
@@ -104,9 +104,13 @@ func TestWhatAFollowerCounts(t *testing.T) {
 
 // The end of a handshake can be held up, and so overtaken by the next process's.
 func TestADeadProcessCannotBringItsWordBack(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADeadProcessCannotBringItsWordBack)
+}
+
+func testADeadProcessCannotBringItsWordBack(t *testing.T) {
+	faketime.Parallel(t)
 	l := newLone(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := faketime.Listen()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -141,7 +145,11 @@ func TestADeadProcessCannotBringItsWordBack(t *testing.T) {
 // Otherwise the old voters could hold the longest logs without knowing of the
 // new one, whose vote they need if others die.
 func TestNoEntryFollowsAChangeOfVotersUntilThatIsCommitted(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNoEntryFollowsAChangeOfVotersUntilThatIsCommitted)
+}
+
+func testNoEntryFollowsAChangeOfVotersUntilThatIsCommitted(t *testing.T) {
+	faketime.Parallel(t)
 	l := newCluster(t, 3, Config{}).leader().log.Load()
 	l.mu.Lock()
 	defer l.unlock()

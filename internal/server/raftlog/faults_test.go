@@ -14,7 +14,9 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -133,6 +135,7 @@ func (c *cluster) setState(n *testNode, state format.NodeState) {
 // The oracle does the checking: all nodes apply the same entries, and none that
 // was applied anywhere is lost. The seed fixes the faults but not their timing.
 func TestRandomFaults(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for seed := range seeded.Seeds(t, uint64(*faultRuns)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -182,11 +185,13 @@ var leaderFaults = map[string]func(*cluster, *testNode) (undo func()){
 	"cut":   func(c *cluster, n *testNode) func() { c.isolate(n); return c.heal },
 }
 
-func TestStalledPeersBlockNobody(t *testing.T) {
+func TestStalledPeersBlockNobody(t *testing.T) { faketime.Test(t, testStalledPeersBlockNobody) }
+
+func testStalledPeersBlockNobody(t *testing.T) {
 	if testing.Short() {
 		t.Skip("moves tens of megabytes")
 	}
-	t.Parallel()
+	faketime.Parallel(t)
 	c := newCluster(t, 6, Config{Keep: 1 << 20})
 	leader := c.leader()
 	stalled := []*testNode{c.except(leader)[0], c.nodes[5]}
@@ -197,8 +202,10 @@ func TestStalledPeersBlockNobody(t *testing.T) {
 }
 
 // A directory that is gone refuses the next segment, as a full disk does.
-func TestDiskThatRefusesWrites(t *testing.T) {
-	t.Parallel()
+func TestDiskThatRefusesWrites(t *testing.T) { faketime.Test(t, testDiskThatRefusesWrites) }
+
+func testDiskThatRefusesWrites(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	n := c.leader()
 	others := c.except(n)
@@ -222,8 +229,10 @@ func TestDiskThatRefusesWrites(t *testing.T) {
 	c.settle(c.nodes...)
 }
 
-func TestSnapshotThatBreaksOff(t *testing.T) {
-	t.Parallel()
+func TestSnapshotThatBreaksOff(t *testing.T) { faketime.Test(t, testSnapshotThatBreaksOff) }
+
+func testSnapshotThatBreaksOff(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{Keep: 8 << 10})
 	n := c.nodes[0]
 	c.kill(n)

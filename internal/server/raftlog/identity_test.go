@@ -8,13 +8,18 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A node is given a new address, and the process at the old one is left running.
 // The new address here is that of a node with another key, so nothing can be sent there.
 func TestTheOldProcessOfAMovedNodeNoLongerCounts(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testTheOldProcessOfAMovedNodeNoLongerCounts)
+}
+
+func testTheOldProcessOfAMovedNodeNoLongerCounts(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	leader := c.leader()
 	moved := c.except(leader)[0]
@@ -55,8 +60,8 @@ func TestAStateFromAnotherHistoryIsNotServed(t *testing.T) {
 		"other entries": func(s *state) { s.Chain[0] ^= 1 },
 		"more entries":  func(s *state) { s.Index += 1000 },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			c := newCluster(t, 6, Config{})
 			c.leader().save(5, 100)
 			c.settle(c.nodes...)
@@ -80,7 +85,11 @@ func TestAStateFromAnotherHistoryIsNotServed(t *testing.T) {
 
 // Both other voters restart with it, so there is no leader whose fence it could pass.
 func TestAStateFromAnotherHistoryIsNotServedAfterASurvey(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAStateFromAnotherHistoryIsNotServedAfterASurvey)
+}
+
+func testAStateFromAnotherHistoryIsNotServedAfterASurvey(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	c.leader().save(5, 100)
 	c.settle(c.nodes...)
@@ -108,7 +117,11 @@ func TestAStateFromAnotherHistoryIsNotServedAfterASurvey(t *testing.T) {
 
 // One voter has yet to learn of a move, and so would still make a quorum with the old process.
 func TestAMovedNodeVotesOnlyOnceEnoughVotersKnowOfTheMove(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAMovedNodeVotesOnlyOnceEnoughVotersKnowOfTheMove)
+}
+
+func testAMovedNodeVotesOnlyOnceEnoughVotersKnowOfTheMove(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	moved := c.nodes[2]
 	before := c.members()

@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func TestANodeRejoinsThoughEveryHandshakeIsSlow(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeRejoinsThoughEveryHandshakeIsSlow)
+}
+
+func testANodeRejoinsThoughEveryHandshakeIsSlow(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	n := c.nodes[2]
 	c.kill(n)
@@ -24,7 +29,11 @@ func TestANodeRejoinsThoughEveryHandshakeIsSlow(t *testing.T) {
 }
 
 func TestASnapshotIsFetchedThoughEveryHandshakeIsSlow(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testASnapshotIsFetchedThoughEveryHandshakeIsSlow)
+}
+
+func testASnapshotIsFetchedThoughEveryHandshakeIsSlow(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{Keep: 1})
 	c.nodes[0].save(1, 100)
 	n := c.except(c.leader())[0]

@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestEveryNodeSavesAndAllRestartAtOnce(t *testing.T) {
 	for _, size := range []int{1, 2, 3, 7} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, fmt.Sprint(size), func(t *testing.T) {
+			faketime.Parallel(t)
 			c := newCluster(t, size, Config{Keep: 8 << 10, Pace: time.Millisecond})
 			for range 3 {
 				for _, n := range c.nodes {
@@ -30,7 +32,9 @@ func TestEveryNodeSavesAndAllRestartAtOnce(t *testing.T) {
 	}
 }
 
-func TestLargeItems(t *testing.T) {
+func TestLargeItems(t *testing.T) { faketime.Test(t, testLargeItems) }
+
+func testLargeItems(t *testing.T) {
 	if testing.Short() {
 		t.Skip("moves tens of megabytes")
 	}
@@ -43,6 +47,7 @@ func TestLargeItems(t *testing.T) {
 }
 
 func TestOnlyVotersWriteEntriesAndTheyCompact(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("moves tens of megabytes")
 	}
@@ -80,7 +85,9 @@ func TestIdleMakesNoEntries(t *testing.T) {
 	}
 }
 
-func TestQueueIsBoundedAndKeepsOrder(t *testing.T) {
+func TestQueueIsBoundedAndKeepsOrder(t *testing.T) { faketime.Test(t, testQueueIsBoundedAndKeepsOrder) }
+
+func testQueueIsBoundedAndKeepsOrder(t *testing.T) {
 	var b batch
 	count := 0
 	for ; b.add(binary.BigEndian.AppendUint64(make([]byte, 1<<20), uint64(count))); count++ {
@@ -102,7 +109,9 @@ func TestQueueIsBoundedAndKeepsOrder(t *testing.T) {
 	}
 }
 
-func TestCloseHandsOver(t *testing.T) {
+func TestCloseHandsOver(t *testing.T) { faketime.Test(t, testCloseHandsOver) }
+
+func testCloseHandsOver(t *testing.T) {
 	c := newCluster(t, 3, Config{})
 	old := c.leader()
 	old.save(5, 100)
@@ -117,8 +126,10 @@ func TestCloseHandsOver(t *testing.T) {
 	c.except(old)[0].save(1, 100)
 }
 
-func TestGrowFromOneAndDrain(t *testing.T) {
-	t.Parallel()
+func TestGrowFromOneAndDrain(t *testing.T) { faketime.Test(t, testGrowFromOneAndDrain) }
+
+func testGrowFromOneAndDrain(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 1, Config{Keep: 8 << 10})
 	c.load()
 	for range 6 {
@@ -144,8 +155,10 @@ func TestGrowFromOneAndDrain(t *testing.T) {
 	c.nodes[6].save(5, 100)
 }
 
-func TestDeadVotersAreReplaced(t *testing.T) {
-	t.Parallel()
+func TestDeadVotersAreReplaced(t *testing.T) { faketime.Test(t, testDeadVotersAreReplaced) }
+
+func testDeadVotersAreReplaced(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 7, Config{ReplaceAfter: time.Second})
 	c.load()
 	c.kill(c.nodes[:2]...)

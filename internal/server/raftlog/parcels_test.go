@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // A mailbox holds the parcels that one node has been given.
@@ -70,7 +71,11 @@ func (n *testNode) post() {
 const neverReplace = 1 << 50
 
 func TestVotersGetAllParcelsAndALearnerItsOwn(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testVotersGetAllParcelsAndALearnerItsOwn)
+}
+
+func testVotersGetAllParcelsAndALearnerItsOwn(t *testing.T) {
+	faketime.Parallel(t)
 	c, boxes := clusterWithMailboxes(t, 7, Config{relayFrom: 7, ReplaceAfter: neverReplace})
 	c.nodes[6].post()
 	c.settle(c.nodes...)
@@ -86,7 +91,11 @@ func TestVotersGetAllParcelsAndALearnerItsOwn(t *testing.T) {
 }
 
 func TestAVoterKeepsTheParcelsOfEntriesThatItSkipsForASnapshot(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAVoterKeepsTheParcelsOfEntriesThatItSkipsForASnapshot)
+}
+
+func testAVoterKeepsTheParcelsOfEntriesThatItSkipsForASnapshot(t *testing.T) {
+	faketime.Parallel(t)
 	c, _ := clusterWithMailboxes(t, 3, Config{})
 	others := c.except(c.leader())
 	voter, sender := others[0], others[1]
@@ -125,7 +134,11 @@ func TestALearnerNoticesAnEntryThatWasThinnedForAnother(t *testing.T) {
 }
 
 func TestALearnerOfALargeClusterKeepsItsLogOnDisk(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALearnerOfALargeClusterKeepsItsLogOnDisk)
+}
+
+func testALearnerOfALargeClusterKeepsItsLogOnDisk(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 6, Config{relayFrom: 6, ReplaceAfter: neverReplace})
 	learner := c.nodes[5]
 	learner.save(10, 100)

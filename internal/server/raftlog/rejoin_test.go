@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // spoil applies change to the newest or the oldest segment of a node's log.
@@ -70,6 +72,7 @@ func (c *cluster) copyDisk(n *testNode) image {
 }
 
 func TestNodeReturnsWithBadDisk(t *testing.T) {
+	skip.Slow(t)
 	for _, fault := range diskFaults {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
@@ -137,8 +140,10 @@ func (c *cluster) mend(n *testNode, others []*testNode) {
 
 // As above, but the one good holder answers the survey and then does not stand,
 // so only the floor keeps the other two from electing one of themselves.
-func TestFloorOutlastsItsHolder(t *testing.T) {
-	t.Parallel()
+func TestFloorOutlastsItsHolder(t *testing.T) { faketime.Test(t, testFloorOutlastsItsHolder) }
+
+func testFloorOutlastsItsHolder(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	n, ignorant, holder := c.nodes[0], c.nodes[1], c.nodes[2]
 	old := c.copyDisk(n)
@@ -160,7 +165,11 @@ func TestFloorOutlastsItsHolder(t *testing.T) {
 
 // A save is on nodes 0, 3 and 4. The first two go back, so the four that answer have no trace of it.
 func TestFourOfFiveWaitForTheFifthAfterARestart(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testFourOfFiveWaitForTheFifthAfterARestart)
+}
+
+func testFourOfFiveWaitForTheFifthAfterARestart(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 5, Config{})
 	old0, old3 := c.copyDisk(c.nodes[0]), c.copyDisk(c.nodes[3])
 	c.kill(c.nodes[1:3]...)
@@ -176,7 +185,11 @@ func TestFourOfFiveWaitForTheFifthAfterARestart(t *testing.T) {
 }
 
 func TestFourOfFiveGoOnOnceTheFifthAnswersFromAnEmptyDisk(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testFourOfFiveGoOnOnceTheFifthAnswersFromAnEmptyDisk)
+}
+
+func testFourOfFiveGoOnOnceTheFifthAnswersFromAnEmptyDisk(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 5, Config{})
 	old := c.copyDisk(c.nodes[0])
 	c.kill(c.nodes[1:3]...)
@@ -210,7 +223,11 @@ func (c *cluster) reseed(nodes ...*testNode) {
 }
 
 func TestSeededNodesGoOnWithoutTheRest(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testSeededNodesGoOnWithoutTheRest)
+}
+
+func testSeededNodesGoOnWithoutTheRest(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	c.nodes[0].save(5, 100)
 	c.kill(c.nodes...)
@@ -229,7 +246,11 @@ func seededFive(t *testing.T) *cluster {
 }
 
 func TestSeededVotersWaitForAllIfOneRemembersThatTheLogHasWorked(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testSeededVotersWaitForAllIfOneRemembersThatTheLogHasWorked)
+}
+
+func testSeededVotersWaitForAllIfOneRemembersThatTheLogHasWorked(t *testing.T) {
+	faketime.Parallel(t)
 	c := seededFive(t)
 	c.config.IsLeftBehind = func(id format.NodeID) bool { return id == 4 }
 	config := c.config
@@ -242,7 +263,11 @@ func TestSeededVotersWaitForAllIfOneRemembersThatTheLogHasWorked(t *testing.T) {
 }
 
 func TestFoldersThatGoBackToTheirSeedsOutvoteNoSilentVoter(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testFoldersThatGoBackToTheirSeedsOutvoteNoSilentVoter)
+}
+
+func testFoldersThatGoBackToTheirSeedsOutvoteNoSilentVoter(t *testing.T) {
+	faketime.Parallel(t)
 	c := seededFive(t)
 	c.start(c.nodes[:4]...)
 	c.stuck(c.nodes[:4]...)
@@ -251,7 +276,11 @@ func TestFoldersThatGoBackToTheirSeedsOutvoteNoSilentVoter(t *testing.T) {
 }
 
 func TestSeededVotersDoWithoutOneThatWasLeftBehind(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testSeededVotersDoWithoutOneThatWasLeftBehind)
+}
+
+func testSeededVotersDoWithoutOneThatWasLeftBehind(t *testing.T) {
+	faketime.Parallel(t)
 	c := seededFive(t)
 	c.config.IsLeftBehind = func(id format.NodeID) bool { return id == 4 }
 	c.start(c.nodes[:4]...)
@@ -260,7 +289,11 @@ func TestSeededVotersDoWithoutOneThatWasLeftBehind(t *testing.T) {
 
 // Later nodes can introduce themselves only while a founder has surveyed, and has yet to vote.
 func TestFoundersThatMayBeCopiesGiveLaterNodesTimeToCall(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testFoundersThatMayBeCopiesGiveLaterNodesTimeToCall)
+}
+
+func testFoundersThatMayBeCopiesGiveLaterNodesTimeToCall(t *testing.T) {
+	faketime.Parallel(t)
 	for _, size := range []int{1, 3} {
 		c := newCluster(t, size, Config{MayBeACopy: true, AwaitsIntroductions: true})
 		longest := 0
@@ -273,8 +306,10 @@ func TestFoundersThatMayBeCopiesGiveLaterNodesTimeToCall(t *testing.T) {
 	}
 }
 
-func TestAllDisksGoBack(t *testing.T) {
-	t.Parallel()
+func TestAllDisksGoBack(t *testing.T) { faketime.Test(t, testAllDisksGoBack) }
+
+func testAllDisksGoBack(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 6, Config{})
 	c.nodes[5].save(5, 100)
 	c.kill(c.nodes...)
@@ -308,7 +343,11 @@ func (n *testNode) segmentWith(text string) string {
 
 // The voters have changed before the damaged record, so only a later one can say who they are.
 func TestVotersGoOnThoughEachHasLostAnOldRecord(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testVotersGoOnThoughEachHasLostAnOldRecord)
+}
+
+func testVotersGoOnThoughEachHasLostAnOldRecord(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 1, Config{})
 	c.start(c.add(), c.add())
 	c.awaitVoters(c.nodes[2], 0, 1, 2)
@@ -327,7 +366,11 @@ func TestVotersGoOnThoughEachHasLostAnOldRecord(t *testing.T) {
 
 // The last record's anchor is then the damaged entry itself.
 func TestVotersGoOnThoughEachHasLostItsLastRecordButOne(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testVotersGoOnThoughEachHasLostItsLastRecordButOne)
+}
+
+func testVotersGoOnThoughEachHasLostItsLastRecordButOne(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	const text = "the contents of the last entry but one"
 	c.nodes[0].save(5, 100)
@@ -339,7 +382,11 @@ func TestVotersGoOnThoughEachHasLostItsLastRecordButOne(t *testing.T) {
 
 // No later entry says where the log ends, so an idle log writes that down.
 func TestVotersGoOnThoughEachHasLostItsLastEntry(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testVotersGoOnThoughEachHasLostItsLastEntry)
+}
+
+func testVotersGoOnThoughEachHasLostItsLastEntry(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	const text = "the contents of the last entry"
 	c.nodes[0].save(5, 100)
@@ -420,7 +467,11 @@ func TestLoneNodeDoesNotContradictItself(t *testing.T) {
 }
 
 func TestWipedFounderIsNotAFirstStart(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testWipedFounderIsNotAFirstStart)
+}
+
+func testWipedFounderIsNotAFirstStart(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 1, Config{})
 	founder := c.nodes[0]
 	c.start(c.add(), c.add())
@@ -436,7 +487,11 @@ func TestWipedFounderIsNotAFirstStart(t *testing.T) {
 }
 
 func TestEmptyNodeFindsALeaderThatItNeverKnew(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testEmptyNodeFindsALeaderThatItNeverKnew)
+}
+
+func testEmptyNodeFindsALeaderThatItNeverKnew(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 2, Config{})
 	c.start(c.add())
 	c.settle(c.nodes...)
@@ -449,8 +504,10 @@ func TestEmptyNodeFindsALeaderThatItNeverKnew(t *testing.T) {
 	c.nodes[0].save(5, 100)
 }
 
-func TestADiskFromTheDaysOfOneVoter(t *testing.T) {
-	t.Parallel()
+func TestADiskFromTheDaysOfOneVoter(t *testing.T) { faketime.Test(t, testADiskFromTheDaysOfOneVoter) }
+
+func testADiskFromTheDaysOfOneVoter(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 1, Config{})
 	founder := c.nodes[0]
 	founder.save(5, 100)
@@ -471,7 +528,11 @@ func TestADiskFromTheDaysOfOneVoter(t *testing.T) {
 }
 
 func TestADrainLeavesNoSoleVoterWhileAnotherNodeIsComing(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADrainLeavesNoSoleVoterWhileAnotherNodeIsComing)
+}
+
+func testADrainLeavesNoSoleVoterWhileAnotherNodeIsComing(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 2, Config{})
 	late := c.add()
 	c.setState(c.nodes[0], format.NodeDraining)
@@ -488,7 +549,11 @@ func TestADrainLeavesNoSoleVoterWhileAnotherNodeIsComing(t *testing.T) {
 // The entry that takes a node's vote is on that node and on the leader, which
 // then loses its disk. No voter has it.
 func TestAVoterThatLeftHoldsTheOnlyCopy(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAVoterThatLeftHoldsTheOnlyCopy)
+}
+
+func testAVoterThatLeftHoldsTheOnlyCopy(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	var leader, leaving *testNode
 	for left := false; !left; {

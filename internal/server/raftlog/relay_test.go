@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // relayOf waits until the leader sends the only learner no entries, and returns who does.
@@ -31,8 +33,10 @@ func (c *cluster) relayOf(learner *testNode) *testNode {
 	return relays[0]
 }
 
-func TestEntriesComeByARelay(t *testing.T) {
-	t.Parallel()
+func TestEntriesComeByARelay(t *testing.T) { faketime.Test(t, testEntriesComeByARelay) }
+
+func testEntriesComeByARelay(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 6, Config{relayFrom: 1})
 	learner := c.nodes[5]
 	c.eventually("a relay brings an entry", func() bool {
@@ -45,6 +49,7 @@ func TestEntriesComeByARelay(t *testing.T) {
 }
 
 func TestALearnerLeavesARelayThatFails(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for name, strike := range leaderFaults {
 		t.Run(name, func(t *testing.T) {
@@ -65,7 +70,11 @@ func TestALearnerLeavesARelayThatFails(t *testing.T) {
 
 // The relay hears heartbeats and talks to its learner, but takes no entries.
 func TestALearnerLeavesARelayThatLags(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALearnerLeavesARelayThatLags)
+}
+
+func testALearnerLeavesARelayThatLags(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 6, Config{relayFrom: 1, ReplaceAfter: patience * 2})
 	learner := c.nodes[5]
 	l := c.relayOf(learner).log.Load()
@@ -76,6 +85,7 @@ func TestALearnerLeavesARelayThatLags(t *testing.T) {
 }
 
 func TestRandomFaultsWithRelays(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for seed := range seeded.Seeds(t, uint64(*faultRuns)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

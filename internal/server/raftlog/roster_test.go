@@ -3,11 +3,17 @@ package raftlog
 import (
 	"slices"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // None of its calls arrives, since every address that it knows is one at which nothing answers to that key.
 func TestANodeHearsOfAllTheMovesThatItHasMissed(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeHearsOfAllTheMovesThatItHasMissed)
+}
+
+func testANodeHearsOfAllTheMovesThatItHasMissed(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	away := c.nodes[2]
 	c.kill(away)

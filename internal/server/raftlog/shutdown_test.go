@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // stop shuts a node down in good order.
@@ -49,8 +51,10 @@ func TestOneOfThreeRestartsWhileAnotherIsDown(t *testing.T) {
 
 // A node says farewell and returns, saves with the third behind the leader's
 // back, and comes to the leader with the disk that it had at the farewell.
-func TestAFarewellCannotBeUsedAgain(t *testing.T) {
-	t.Parallel()
+func TestAFarewellCannotBeUsedAgain(t *testing.T) { faketime.Test(t, testAFarewellCannotBeUsedAgain) }
+
+func testAFarewellCannotBeUsedAgain(t *testing.T) {
+	faketime.Parallel(t)
 	c := newCluster(t, 3, Config{})
 	leader := c.leader()
 	n, third := c.except(leader)[0], c.except(leader)[1]
@@ -97,6 +101,7 @@ func TestEachThingThatEndsAFarewell(t *testing.T) {
 
 // TestRandomFaults for three voters, with stops in good order among the faults.
 func TestRandomFarewells(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for seed := range seeded.Seeds(t, uint64(*faultRuns)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -7,10 +7,12 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // A service manager starts the survivor as always, before the operator has named the lost nodes.
 func TestAVoterWithNoStateTakesNoneFromAnotherHistoryWhileNobodyLeads(t *testing.T) {
+	skip.Slow(t)
 	simulateSeeds(t, 3, func(s *simulation) {
 		s.config.Keep = 500
 		survivor, _, learner := s.beginWithALearner()
@@ -58,6 +60,7 @@ func TestAVoterTakesAnotherHistoryFromNobodyButTheLeader(t *testing.T) {
 
 // They cannot tell the learner's history from another, so that takes a rebuild.
 func TestVotersThatHaveAllLostTheirStatesGoOnFromALearners(t *testing.T) {
+	skip.Slow(t)
 	simulateSeeds(t, 10, func(s *simulation) {
 		s.config.Keep = 500
 		_, _, learner := s.beginWithALearner()
@@ -128,6 +131,7 @@ func (s *simulation) offerAnotherHistory(beyond uint64, prepare func(learner *si
 
 // The voters ask the learner before it has heard from them.
 func TestALeaderThatKnowsNothingOfItsLostStateTakesNoneFromAnotherHistory(t *testing.T) {
+	skip.Slow(t)
 	for seed := range seeded.Seeds(t, 2) {
 		taken := false
 		o := simulateScript(seed, func(s *simulation) {
@@ -141,6 +145,7 @@ func TestALeaderThatKnowsNothingOfItsLostStateTakesNoneFromAnotherHistory(t *tes
 
 // The learner's state ends within the leader's log, and the leader has no state to compare it with.
 func TestALeaderWithNoStateTakesNoneFromAnotherHistoryThatFitsItsLog(t *testing.T) {
+	skip.Slow(t)
 	for seed := range seeded.Seeds(t, 5) {
 		taken := false
 		o := simulateScript(seed, func(s *simulation) { taken = s.offerAnotherHistory(0, func(*simNode) {}) })

@@ -4,10 +4,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The times are simulated ones, so the machine's load does not matter.
 func TestAKilledLeaderIsReplacedInOneElection(t *testing.T) {
+	skip.Slow(t)
 	for _, syncTime := range []time.Duration{time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond} {
 		var gaps []time.Duration
 		simulateSeeds(t, 100, func(s *simulation) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The sole voter has just had a report from a drained node when that goes down, and is then made active again.
@@ -44,6 +45,7 @@ func TestANodeThatWentDownBeforeItWasUndrainedGetsNoVote(t *testing.T) {
 }
 
 func TestSimulationWithRememberedVoters(t *testing.T) {
+	skip.Slow(t)
 	for _, scenario := range []string{"mixed", "at-changes"} {
 		simulateSeeds(t, *simCount/2, func(s *simulation) {
 			s.keepsCommittedVoters = true

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var (
@@ -187,6 +189,7 @@ func mutatedSources(t *testing.T) map[string]string {
 
 // The test builds itself again from mutated sources, and runs there.
 func TestSimulationFindsOldBugs(t *testing.T) {
+	skip.Slow(t)
 	if *isMutated {
 		findOldBugs(t)
 		return
@@ -207,7 +210,7 @@ func TestSimulationFindsOldBugs(t *testing.T) {
 		replace[name] = write(name, []byte(source))
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
-	args := []string{"test", "-overlay", write("overlay.json", overlay), "-vet=off", "-v", "-run", t.Name(), ".", "-sim-mutated"}
+	args := []string{"test", "-tags=slow", "-overlay", write("overlay.json", overlay), "-vet=off", "-v", "-run", t.Name(), ".", "-sim-mutated"}
 	flag.Visit(func(f *flag.Flag) {
 		if strings.HasPrefix(f.Name, "sim-") || f.Name == "test.run" {
 			args = append(args, "-"+f.Name+"="+f.Value.String())

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"testing"
 	"time"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // sicknesses each keep some nodes slow for a time.
@@ -41,6 +43,7 @@ var sicknesses = map[string]func(s *simulation, nodes []*simNode, length time.Du
 }
 
 func TestASlowLeaderGivesWayWithinTwoSeconds(t *testing.T) {
+	skip.Slow(t)
 	for name, sicken := range sicknesses {
 		t.Run(name, func(t *testing.T) {
 			simulateSeeds(t, 10, func(s *simulation) {
@@ -58,6 +61,7 @@ func TestASlowLeaderGivesWayWithinTwoSeconds(t *testing.T) {
 }
 
 func TestAClusterThatIsSlowEverywhereKeepsItsLeader(t *testing.T) {
+	skip.Slow(t)
 	for name, sicken := range sicknesses {
 		t.Run(name, func(t *testing.T) {
 			simulateSeeds(t, 5, func(s *simulation) {
@@ -76,6 +80,7 @@ func TestAClusterThatIsSlowEverywhereKeepsItsLeader(t *testing.T) {
 
 // Under overload it is leading that makes a node slow.
 func TestTransfersThatDoNotHelpBecomeRare(t *testing.T) {
+	skip.Slow(t)
 	simulateSeeds(t, 3, func(s *simulation) {
 		s.config.Keep = 1 << 30
 		first, _ := s.beginFast(5)

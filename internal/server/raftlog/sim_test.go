@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The simulation runs whole clusters of real Logs on a host (host.go) whose
@@ -95,6 +97,7 @@ func simulateScript(seed uint64, script func(*simulation)) outcome {
 }
 
 func TestSimulation(t *testing.T) {
+	skip.Slow(t)
 	skipIfShort(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var total outcome
@@ -147,6 +150,7 @@ func TestASeedReplaysItsSchedule(t *testing.T) {
 // A change to the log or to the simulation changes what a seed means. So each bug
 // that a seed has shown is kept as a scenario, and as an entry of oldBugs.
 func TestScenarios(t *testing.T) {
+	skip.Slow(t)
 	skipIfShort(t)
 	for _, scenario := range slices.Sorted(maps.Keys(simScenarios)) {
 		for i := range *simCount / 20 {

@@ -9,12 +9,14 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/supply"
 )
 
 func TestANodeIsReachedThoughEveryHandshakeIsSlow(t *testing.T) {
+	skip.Slow(t)
 	team := fx.NewTeam(0)
 	server := team.Server()
 	defer server.Close()

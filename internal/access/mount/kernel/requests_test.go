@@ -15,6 +15,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // These tests show what Linux keeps from any FUSE file system. If one fails, a row
@@ -38,6 +40,7 @@ func mountRecorder(t testing.TB) *recorder {
 
 // mountAs serves fs, which is r or embeds it.
 func (r *recorder) mountAs(t testing.TB, fs fuse.RawFileSystem) {
+	skip.Slow(t)
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil {
 		t.Skip("needs root and /dev/fuse")
 	}

@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -16,7 +17,7 @@ import (
 // away for a retention period, and they answer his read from the base that he left at.
 func TestALiveFileThatWasDestroyedIsNotCalledExpired(t *testing.T) {
 	for name, oldBase := range map[string]bool{"control": false, "an old base": true} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			w := newWorld(t, "bob")
 			w.command("founder", func(ctx context.Context, c *client.Client) {
 				w.ok(c.SetRetention(ctx, time.Second))

@@ -5,13 +5,18 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 // Two outsiders copy the present files into an old state, so that nothing seems to
 // have changed since, not even in a protected directory.
 func TestARestoreFromAboveDoesNotPassOverAProtectedDirectory(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testARestoreFromAboveDoesNotPassOverAProtectedDirectory)
+}
+
+func testARestoreFromAboveDoesNotPassOverAProtectedDirectory(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	const path = "/keys/release.pub"
 	s.as("founder", func(c *client.Client) {

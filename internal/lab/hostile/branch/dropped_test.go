@@ -7,11 +7,16 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 )
 
 // Colleagues would refuse a note with such a head, and so miss a fork.
 func TestNoHeadIsTakenFromANodeThatAResumeDropped(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNoHeadIsTakenFromANodeThatAResumeDropped)
+}
+
+func testNoHeadIsTakenFromANodeThatAResumeDropped(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob")
 	w.addSecondNode("laptop")
 	w.main.amendWith(w.keyOf("founder"), removingSecondNode)

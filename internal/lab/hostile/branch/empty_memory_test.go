@@ -8,6 +8,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -39,7 +40,11 @@ func (s *stage) wantNotConsistent(note string) {
 
 // A home that is approved and then put into an image has copies, none of which has worked yet.
 func TestCopiesOfAnUnusedHomeAreNotConsistentAcrossAFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testCopiesOfAnUnusedHomeAreNotConsistentAcrossAFork)
+}
+
+func testCopiesOfAnUnusedHomeAreNotConsistentAcrossAFork(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	s.as("founder", func(c *client.Client) { s.enrol(c, "bob") })
 	s.ok(os.CopyFS(s.home("twin"), os.DirFS(s.home("bob"))))
@@ -54,7 +59,11 @@ func TestCopiesOfAnUnusedHomeAreNotConsistentAcrossAFork(t *testing.T) {
 
 // The laptop has signed nothing before the split, so on the other branch it finds no counter used.
 func TestASurveyMakesNoNoteConsistentAcrossAFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testASurveyMakesNoNoteConsistentAcrossAFork)
+}
+
+func testASurveyMakesNoNoteConsistentAcrossAFork(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	s.as("founder", func(c *client.Client) { s.enrol(c, "laptop") })
 	split := s.Size()
@@ -72,7 +81,11 @@ func TestASurveyMakesNoNoteConsistentAcrossAFork(t *testing.T) {
 // Bob takes nobody's word, and worked a moment ago. After an honest resume, Mallory
 // and Oscar forge a state and say that all before it has expired.
 func TestADeviceThatAcceptsNoVouchesRecoversOnNoFalseHorizon(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADeviceThatAcceptsNoVouchesRecoversOnNoFalseHorizon)
+}
+
+func testADeviceThatAcceptsNoVouchesRecoversOnNoFalseHorizon(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	var evil state.State
 	s.as("founder", func(c *client.Client) {
@@ -125,7 +138,11 @@ func (s *stage) leadToHorizon(name string) {
 
 // Alice was told that Bob's promotion had failed, and has amended nothing since.
 func TestASurveyListsWhatABranchAddsToThePolicy(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testASurveyListsWhatABranchAddsToThePolicy)
+}
+
+func testASurveyListsWhatABranchAddsToThePolicy(t *testing.T) {
+	faketime.Parallel(t)
 	s := orderFailedGrant(t, func(s *stage, c *client.Client) { fx.Must(c.Stat(s.ctx, "/")) })
 	s.as("laptop", func(c *client.Client) {
 		if got := fx.Must(c.Survey(s.ctx, func() {})).Differences; !slices.Contains(got, "now: bob is an administrator") {

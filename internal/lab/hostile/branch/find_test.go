@@ -8,11 +8,16 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func TestALieAboutAMovedFileOnlyMakesFindFail(t *testing.T) {
+	faketime.Test(t, testALieAboutAMovedFileOnlyMakesFindFail)
+}
+
+func testALieAboutAMovedFileOnlyMakesFindFail(t *testing.T) {
 	k := newStage(t)
 	k.as("founder", func(c *client.Client) {
 		fx.Must(c.Apply(k.ctx, client.Write("/f", nil, client.Attr{})))
@@ -45,6 +50,10 @@ func TestALieAboutAMovedFileOnlyMakesFindFail(t *testing.T) {
 // A directory's own entry is outside of its rule, so colluding users could give its ID to one of theirs.
 // The sightings here have that directory's ID, and the servers say that it has moved there.
 func TestFindFollowsNothingIntoOrOutOfARule(t *testing.T) {
+	faketime.Test(t, testFindFollowsNothingIntoOrOutOfARule)
+}
+
+func testFindFollowsNothingIntoOrOutOfARule(t *testing.T) {
 	k := newStage(t)
 	k.as("founder", func(c *client.Client) {
 		for _, dir := range []string{"/open", "/other", "/private", "/protected"} {

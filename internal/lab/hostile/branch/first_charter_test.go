@@ -14,7 +14,9 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // In these tests the two sides of a fork do not have the same root keys.
@@ -105,8 +107,8 @@ func (w *world) initRootKeys(admin string) {
 func TestServersThatWithholdTheFirstCharterHideNoFork(t *testing.T) {
 	t.Parallel()
 	for name, resumes := range map[string]bool{"a new node": false, "a new node and a resume": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			w := newUpgradedWorld(t, "bob", "carol")
 			bobs := w.split("bob")
 			w.moveToNewNode("founder", w.main, "second")
@@ -119,7 +121,11 @@ func TestServersThatWithholdTheFirstCharterHideNoFork(t *testing.T) {
 }
 
 func TestADeviceThatHasYetToSeeTheFirstCharterIsConsistent(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testADeviceThatHasYetToSeeTheFirstCharterIsConsistent)
+}
+
+func testADeviceThatHasYetToSeeTheFirstCharterIsConsistent(t *testing.T) {
+	faketime.Parallel(t)
 	w := newUpgradedWorld(t, "bob", "carol")
 	w.moveToNewNode("founder", w.main, "second")
 	if verdict, err := w.compare("bob", w.noteOf("carol")); verdict != client.Consistent || !w.goesOn("bob") {
@@ -128,6 +134,7 @@ func TestADeviceThatHasYetToSeeTheFirstCharterIsConsistent(t *testing.T) {
 }
 
 func TestConfirmingTheRootKeysOnHonestServersStopsNobody(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	w := newUpgradedWorld(t, "bob", "carol")
 	w.moveToNewNode("founder", w.main, "second")
@@ -142,6 +149,7 @@ func TestConfirmingTheRootKeysOnHonestServersStopsNobody(t *testing.T) {
 
 // The servers are honest, and Mallory makes up a first charter. Earlier releases believed one that an administrator's key had signed.
 func TestNoAdministratorsKeyMakesRootKeysCount(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	w := newUpgradedWorld(t, "bob", "mallory")
 	wantRefused := func(generation uint32) {
@@ -208,8 +216,8 @@ func TestNoAdministratorCanSignRootKeysThatWereThereFromTheStart(t *testing.T) {
 func TestAFirstCharterOnEachSideHidesNoFork(t *testing.T) {
 	t.Parallel()
 	for name, resumes := range map[string]bool{"a new node": false, "a new node and a resume": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			w := newUpgradedWorld(t, "bob", "carol", "dave")
 			w.ShowLatest = true
 			w.main.amendAsThief(w.keyOf("founder"), appointing(1, true)) // as she did with ee36c88
@@ -229,8 +237,8 @@ func TestAFirstCharterOnEachSideHidesNoFork(t *testing.T) {
 func TestAChangeOfRootKeysOnOneSideHidesNoFork(t *testing.T) {
 	t.Parallel()
 	for name, onBoth := range map[string]bool{"on one side": false, "on each side": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			w := newWorld(t, "laptop", "bob", "carol")
 			carols := w.split("laptop", "carol")
 			addRootKey := func(admin string) {
@@ -251,7 +259,11 @@ func TestAChangeOfRootKeysOnOneSideHidesNoFork(t *testing.T) {
 
 // No key is stolen. On each side Alice adds another root key, and that alone signs for a node.
 func TestANewRootKeyOnEachSideHidesNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANewRootKeyOnEachSideHidesNoFork)
+}
+
+func testANewRootKeyOnEachSideHidesNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "carol")
 	for admin, here := range map[string]*side{"laptop": w.split("laptop", "carol"), "founder": w.main} {
 		file, node := w.home(admin+"'s spare"), admin+"'s node"
@@ -267,7 +279,11 @@ func TestANewRootKeyOnEachSideHidesNoFork(t *testing.T) {
 
 // The servers go back to before Bob's stolen key was revoked, and with no charter it can skip to the last generation.
 func TestResumeRefusesABranchWithNoGenerationLeft(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumeRefusesABranchWithNoGenerationLeft)
+}
+
+func testResumeRefusesABranchWithNoGenerationLeft(t *testing.T) {
+	faketime.Parallel(t)
 	w := newUpgradedWorld(t, "bob")
 	w.ShowLatest = true
 	w.main.amendAsThief(w.keyOf("founder"), appointing(1, true))
@@ -293,7 +309,11 @@ func TestResumeRefusesABranchWithNoGenerationLeft(t *testing.T) {
 
 // The servers keep the first charter from Bob. On his side a stolen key enrols another, which makes root keys, a node and a generation.
 func TestAThiefsFirstCharterHidesNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAThiefsFirstCharterHidesNoFork)
+}
+
+func testAThiefsFirstCharterHidesNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newUpgradedWorld(t, "bob", "carol")
 	bobs := w.split("bob")
 	w.withOwnRoot("founder", func(r *client.Root) { w.ok(r.Init(w.ctx)) })
@@ -327,7 +347,11 @@ func TestAThiefsFirstCharterHidesNoFork(t *testing.T) {
 
 // The fork is older than the upgrade, and each side has got a node since.
 func TestNodesFromBeforeTheFirstCharterHideNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNodesFromBeforeTheFirstCharterHideNoFork)
+}
+
+func testNodesFromBeforeTheFirstCharterHideNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newUpgradedWorld(t, "bob", "carol")
 	w.ShowLatest = true
 	bobs := w.split("bob")
@@ -342,6 +366,7 @@ func TestNodesFromBeforeTheFirstCharterHideNoFork(t *testing.T) {
 }
 
 func TestAForkWhoseSidesRevokedEachOthersKeysRaisesAnAlarm(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	w := newUpgradedWorld(t, "dave", "bob", "carol")
 	w.ShowLatest = true

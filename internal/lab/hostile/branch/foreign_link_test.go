@@ -9,13 +9,18 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 // The servers void the rule of /staging, and apply it on a side where Bob then writes. The rule of /keys gets
 // the same number on the main side. Two outsiders vouch that /keys holds what Bob signed for /staging.
 func TestALinkForOneDirectoryDoesNotSpeakForAnother(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testALinkForOneDirectoryDoesNotSpeakForAnother)
+}
+
+func testALinkForOneDirectoryDoesNotSpeakForAnother(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "bob", "carol", "mallory", "oscar")
 	bobs := w.split("bob")
 	w.command("founder", func(ctx context.Context, c *client.Client) {

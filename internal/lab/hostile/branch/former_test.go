@@ -8,6 +8,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -16,7 +17,11 @@ import (
 // from after it. The servers go back to the epoch of the revocation, and put an
 // update by the revoked key in front of the amendment.
 func TestARevokedKeyGetsNoUpdateIntoTheEpochOfItsRevocation(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testARevokedKeyGetsNoUpdateIntoTheEpochOfItsRevocation)
+}
+
+func testARevokedKeyGetsNoUpdateIntoTheEpochOfItsRevocation(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	s.as("founder", func(c *client.Client) {
 		s.enrol(c, "laptop", "frank")
@@ -62,7 +67,11 @@ func TestARevokedKeyGetsNoUpdateIntoTheEpochOfItsRevocation(t *testing.T) {
 // The servers put a false state into the epochs that passed while the revocation was
 // on its way, and follow it with the true header from before the revocation.
 func TestATrueHeaderHidesNoFalsePastFromANewcomer(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testATrueHeaderHidesNoFalsePastFromANewcomer)
+}
+
+func testATrueHeaderHidesNoFalsePastFromANewcomer(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	s.as("founder", func(c *client.Client) {
 		s.enrol(c, "laptop", "frank")
@@ -119,7 +128,11 @@ func TestATrueHeaderHidesNoFalsePastFromANewcomer(t *testing.T) {
 
 // A revoked administrator's key declares all that came before its revocation expired.
 func TestAnAuditDoesNotRelyOnARevokedAdministratorsDate(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAnAuditDoesNotRelyOnARevokedAdministratorsDate)
+}
+
+func testAnAuditDoesNotRelyOnARevokedAdministratorsDate(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	s.as("founder", func(c *client.Client) { s.enrol(c, "laptop", "auditor") })
 	var head format.Head
@@ -145,7 +158,11 @@ func TestAnAuditDoesNotRelyOnARevokedAdministratorsDate(t *testing.T) {
 
 // A device that has yet to meet its invitation knows of nothing newer than the genesis.
 func TestANewcomerPassesOnNoOlderInvitationThanItsOwn(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANewcomerPassesOnNoOlderInvitationThanItsOwn)
+}
+
+func testANewcomerPassesOnNoOlderInvitationThanItsOwn(t *testing.T) {
+	faketime.Parallel(t)
 	s, _, _ := stolenAdmin.stage(t)
 	fx.Must(client.NewDevice(s.home("frank"), "frank", "frank", nil))
 	var invitation string

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -27,7 +28,11 @@ func (s *stage) resumeWithoutBobsNextSave() {
 
 // The chosen head holds the new key. Two outsiders then vouch for a state with the old one.
 func TestRecoveryTakesNoProtectedDirectoryBack(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testRecoveryTakesNoProtectedDirectoryBack)
+}
+
+func testRecoveryTakesNoProtectedDirectoryBack(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	s.as("founder", func(c *client.Client) {
 		s.enrol(c, "bob", "mallory", "oscar")
@@ -59,7 +64,11 @@ func TestRecoveryTakesNoProtectedDirectoryBack(t *testing.T) {
 
 // Bob learns of the new generation from a note. The servers then offer him a branch of it without that note.
 func TestRecoveryRefusesAHistoryThatLacksAComparedNote(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testRecoveryRefusesAHistoryThatLacksAComparedNote)
+}
+
+func testRecoveryRefusesAHistoryThatLacksAComparedNote(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "bob")
 	w.split("bob")
 	w.noteOf("bob")
@@ -84,7 +93,11 @@ func TestRecoveryRefusesAHistoryThatLacksAComparedNote(t *testing.T) {
 
 // A node signs a head of a generation that no administrator will ever reach, and a colleague puts it in a note.
 func TestANoteOfAMadeUpGenerationDoesNotPreventRecovery(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANoteOfAMadeUpGenerationDoesNotPreventRecovery)
+}
+
+func testANoteOfAMadeUpGenerationDoesNotPreventRecovery(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "bob", "mallory")
 	fs := w.genesis.Amendment.Hash()
 	mallory := verify.Client{Key: w.keyOf("mallory")}
@@ -111,7 +124,11 @@ func TestANoteOfAMadeUpGenerationDoesNotPreventRecovery(t *testing.T) {
 
 // There have been two resumes, and Bob has a note from after the second. The servers offer him the first.
 func TestRecoveryRefusesAGenerationThatAComparedNoteHasLeft(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testRecoveryRefusesAGenerationThatAComparedNoteHasLeft)
+}
+
+func testRecoveryRefusesAGenerationThatAComparedNoteHasLeft(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "bob")
 	w.split("bob")
 	w.noteOf("bob")

@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -55,7 +56,11 @@ func (w *world) admitThiefsNode(name string) {
 // The thief's branch splits off before a true resume, and goes two generations on. Its node rests on
 // a device in the name of Bob, who was once an administrator.
 func TestABranchFromBeforeATrueResumeHidesNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testABranchFromBeforeATrueResumeHidesNoFork)
+}
+
+func testABranchFromBeforeATrueResumeHidesNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob")
 	w.as("founder", func(c *client.Client) {
 		w.ok(c.SetAdmin(w.ctx, "bob", true))
@@ -81,7 +86,11 @@ func TestABranchFromBeforeATrueResumeHidesNoFork(t *testing.T) {
 
 // Carol joins on the thief's branch. Bob's invitation lists the thief's node, so she never hears of it from another.
 func TestANodeInANewcomersInvitationHidesNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeInANewcomersInvitationHidesNoFork)
+}
+
+func testANodeInANewcomersInvitationHidesNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob")
 	bobs := w.split("founder", "bob")
 	w.revokeFounder()
@@ -118,7 +127,11 @@ func (w *world) wantAlarmByGossip(a, b string) {
 // Honest servers are restored from a backup that lacks a revocation, which the resume repeats. They then get a node.
 // Carol is still on the lost history.
 func TestAStaleNoteRaisesNoAlarmAfterANodeIsAdded(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAStaleNoteRaisesNoAlarmAfterANodeIsAdded)
+}
+
+func testAStaleNoteRaisesNoAlarmAfterANodeIsAdded(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "carol")
 	w.split("laptop", "carol")
 	w.revokeFounder()
@@ -140,7 +153,11 @@ func TestAStaleNoteRaisesNoAlarmAfterANodeIsAdded(t *testing.T) {
 // The servers act alone. They hold back some of Bob's updates, and an administrator ends a fork of his.
 // Then they fork him again, and use up his counters on her side with what they held back.
 func TestWhatADeviceSignedBeforeItRecoveredHidesNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testWhatADeviceSignedBeforeItRecoveredHidesNoFork)
+}
+
+func testWhatADeviceSignedBeforeItRecoveredHidesNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "bob")
 	held := w.holdBackUpdates("bob", 20)
 	w.resume("founder", w.main)
@@ -153,7 +170,11 @@ func TestWhatADeviceSignedBeforeItRecoveredHidesNoFork(t *testing.T) {
 
 // The same, with the seals of attempts to recover that the servers have made fail.
 func TestWhatAFailedRecoverySignedHidesNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testWhatAFailedRecoverySignedHidesNoFork)
+}
+
+func testWhatAFailedRecoverySignedHidesNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "bob")
 	w.split("bob")
 	w.noteOf("bob")
@@ -262,8 +283,8 @@ func (w *world) invite(name, host, admin string) {
 func TestNewcomersOnBothSidesOfARevocationFindTheirFork(t *testing.T) {
 	t.Parallel()
 	for name, keptBack := range map[string]bool{"the founding node tells of the new ones": false, "they tell of themselves": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			w, thiefs := newWorldOfTwoNewcomers(t, keptBack)
 			w.wantOneAlarm("carol", "dave", w.main, thiefs)
 		})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -18,8 +19,8 @@ func TestResumeTakesNoForgedEpochThatIsSaidToBeLost(t *testing.T) {
 		"after the head":  {afterHead: true, want: client.ErrInvalid},
 		"with no end":     {showsNoStart: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			s, forge := rollBack(t)
 			s.as("laptop", func(c *client.Client) {
 				chosen := s.head()
@@ -43,7 +44,11 @@ func TestResumeTakesNoForgedEpochThatIsSaidToBeLost(t *testing.T) {
 
 // The survey has replayed a true history. The servers then show another that is longer, and has a false state where that one ended.
 func TestResumeSkipsNothingThatItsHomeHasNotReplayed(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumeSkipsNothingThatItsHomeHasNotReplayed)
+}
+
+func testResumeSkipsNothingThatItsHomeHasNotReplayed(t *testing.T) {
+	faketime.Parallel(t)
 	s, forge := rollBack(t)
 	s.as("laptop", func(c *client.Client) {
 		size := s.Size()

@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -43,7 +44,11 @@ func (w *world) makeUpNote(generation uint32) *verify.Note {
 }
 
 func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarm(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAColleagueWithARevokedAdministratorsKeyRaisesNoAlarm)
+}
+
+func testAColleagueWithARevokedAdministratorsKeyRaisesNoAlarm(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "mallory")
 	w.revokeFounder()
 	for _, generation := range []uint32{0, 1, math.MaxUint32} {
@@ -61,7 +66,11 @@ func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarm(t *testing.T) {
 
 // Honest servers are restored from a backup that lacks an amendment. Mallory has kept a head from after that.
 func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore)
+}
+
+func testAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "mallory")
 	w.revokeFounder()
 	w.noteOf("bob")
@@ -86,7 +95,11 @@ func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore(t *te
 
 // Bob has yet to hear of the revocation.
 func TestAColleagueWithARevokedAdministratorsKeyStopsNobody(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAColleagueWithARevokedAdministratorsKeyStopsNobody)
+}
+
+func testAColleagueWithARevokedAdministratorsKeyStopsNobody(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "mallory")
 	note := device.FormatNote(w.makeUpNote(math.MaxUint32))
 	w.revokeFounder()
@@ -100,7 +113,11 @@ func TestAColleagueWithARevokedAdministratorsKeyStopsNobody(t *testing.T) {
 
 // A node signs a false head for each generation to come, and a colleague puts each in a note.
 func TestNotesOfManyMadeUpGenerationsDoNotPreventRecovery(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNotesOfManyMadeUpGenerationsDoNotPreventRecovery)
+}
+
+func testNotesOfManyMadeUpGenerationsDoNotPreventRecovery(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "bob", "mallory")
 	fs := w.genesis.Amendment.Hash()
 	w.noteOf("bob")
@@ -129,7 +146,11 @@ func TestNotesOfManyMadeUpGenerationsDoNotPreventRecovery(t *testing.T) {
 
 // Bob has not heard of a resume. Mallory puts its true charter beside a head of her own node.
 func TestATrueCharterLendsNothingToAMadeUpNode(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testATrueCharterLendsNothingToAMadeUpNode)
+}
+
+func testATrueCharterLendsNothingToAMadeUpNode(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "mallory")
 	note := w.makeUpNote(1)
 	w.resume("laptop", w.main)

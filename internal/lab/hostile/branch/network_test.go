@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/gossip"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -51,6 +52,7 @@ func (w *world) whileListening(name string, call func(ctx context.Context, addr 
 }
 
 func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for _, pair := range [][2]string{{"laptop", "bob"}, {"bob", "laptop"}} {
 		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
@@ -109,6 +111,7 @@ func TestANoteThatARestoreCutOffRaisesNoAlarmOverTheNetwork(t *testing.T) {
 
 // Carol is a thief who has a removed node's key. A resume is what ends its word.
 func TestARevokedDeviceRaisesNoAlarmWithANodesKeyThatAResumeDropped(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	w := newWorld(t, "laptop", "bob", "carol")
 	w.addSecondNode("laptop")
@@ -193,6 +196,7 @@ func (w *world) findsForkByCall(caller, called string) bool {
 }
 
 func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for _, pair := range [][2]string{{"carol", "laptop"}, {"laptop", "carol"}} {
 		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
@@ -206,6 +210,7 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne(t *testing
 
 // Carol's side is a generation ahead, and a node that only that side has admitted signs her heads.
 func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOneAndGivenItANode(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for _, pair := range [][2]string{{"carol", "laptop"}, {"laptop", "carol"}} {
 		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
@@ -232,6 +237,7 @@ func newWorldWithANewcomerOnAThiefsNode(t *testing.T) (w *world, thiefs *side) {
 
 // Each takes the other for no colleague. Either may have the longer history, and either side may have resumed.
 func TestDevicesFindTheirForkOverTheNetworkThoughEachTurnsTheOtherAway(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for name, more := range map[string]func(w *world, thiefs *side){
 		"Alice's is longer": func(w *world, _ *side) { w.main.pad(50) },
@@ -301,6 +307,7 @@ func (w *world) wantOnlyHead(listener string, key format.PrivateKey, note string
 
 // The servers are honest. Mallory is revoked, and has a revoked administrator's key.
 func TestAMadeUpNoteGetsOnlyAHead(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	w := newWorld(t, "laptop", "bob", "mallory")
 	note := device.FormatNote(w.makeUpNote(0))
@@ -313,6 +320,7 @@ func TestAMadeUpNoteGetsOnlyAHead(t *testing.T) {
 // The servers are honest. Carol is enrolled after Mallory's revocation, and is cut off before the next amendment.
 // Mallory asks Alice for her head, and shows that to Carol.
 func TestARevokedDeviceGetsNoEnrolmentWithABorrowedHead(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	w := newWorld(t, "bob", "mallory")
 	own := w.noteOf("mallory")
@@ -342,6 +350,7 @@ func TestARevokedDeviceFindsItsForkFromASideThatHasNoAmendment(t *testing.T) {
 }
 
 func TestARevokedDeviceFindsItsForkFromASideThatHasResumedMoreOften(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for _, pair := range [][2]string{{"laptop", "bob"}, {"bob", "laptop"}} {
 		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -57,14 +58,14 @@ func (w *world) wantForked(a, b string, sides ...*side) {
 }
 
 func TestANodeThatOneSideLacksHidesNoFork(t *testing.T) {
-	t.Run("one node is added", func(t *testing.T) {
+	faketime.Run(t, "one node is added", func(t *testing.T) {
 		w := newWorld(t, "laptop", "bob")
 		bobs := w.split("bob")
 		w.ok(w.addNode(w.main, "new"))
 		w.wantForked("laptop", "bob", w.main, bobs)
 	})
 	// The servers void the first amendment on Alice's side and apply it on Bob's, so two nodes get one number.
-	t.Run("each side has its own", func(t *testing.T) {
+	faketime.Run(t, "each side has its own", func(t *testing.T) {
 		w := newWorld(t, "laptop", "bob")
 		bobs := w.split("bob")
 		splitAt(w.main, bobs, format.Void, func(s *format.Structure) bool { return s.Op == format.OpAmend })
@@ -79,6 +80,10 @@ func TestANodeThatOneSideLacksHidesNoFork(t *testing.T) {
 
 // After a resume, the servers keep Bob on the old generation, and are silent while he compares.
 func TestANoteOfALaterGenerationIsNotForgotten(t *testing.T) {
+	faketime.Test(t, testANoteOfALaterGenerationIsNotForgotten)
+}
+
+func testANoteOfALaterGenerationIsNotForgotten(t *testing.T) {
 	w := newWorld(t, "bob")
 	bobs := w.split("bob")
 	w.as("founder", func(c *client.Client) {
@@ -96,6 +101,10 @@ func TestANoteOfALaterGenerationIsNotForgotten(t *testing.T) {
 // The servers act alone. They put off proving the notes of a colleague on Bob's own side until 256
 // wait. The next is from the other side of a fork, and must still bind him.
 func TestNoNoteIsDroppedHoweverManyWait(t *testing.T) {
+	faketime.Test(t, testNoNoteIsDroppedHoweverManyWait)
+}
+
+func testNoNoteIsDroppedHoweverManyWait(t *testing.T) {
 	if testing.Short() {
 		t.Skip("is about sizes, and is slow under the race detector")
 	}
@@ -148,7 +157,7 @@ func (w *world) usurp(here *side, revokesHer bool, moreNodes ...string) {
 // raise the generation, so that Alice's notes are stale to him, and add a node that she lacks.
 func TestARevokedAdministratorCannotBlindBothSidesOfAFork(t *testing.T) {
 	for name, revokesHer := range map[string]bool{"she is still enrolled there": false, "they revoke her there": true} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			w := newWorld(t, "laptop", "bob")
 			bobs := w.split("bob")
 			w.command("laptop", func(ctx context.Context, c *client.Client) {
@@ -172,7 +181,7 @@ func TestARevokedAdministratorCannotBlindBothSidesOfAFork(t *testing.T) {
 func TestANodeOfARevokedAdministratorHidesNoForkFromTheEarlierGeneration(t *testing.T) {
 	t.Parallel()
 	for name, padding := range map[string]int{"Alice's history is the longer": 0, "Bob's is": 100} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			w := newWorld(t, "laptop", "bob")
 			bobs := w.split("bob")
 			w.revokeFounder()
@@ -202,7 +211,11 @@ func TestANodeOfARevokedAdministratorHidesNoForkFromTheEarlierGeneration(t *test
 // The thief resumes from before a true node was admitted, and admits that node under another number.
 // Bob recovers.
 func TestATrueNodeUnderAnotherNumberHidesNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testATrueNodeUnderAnotherNumberHidesNoFork)
+}
+
+func testATrueNodeUnderAnotherNumberHidesNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob")
 	bobs := w.split()
 	w.ok(w.addNode(w.main, "second"))
@@ -237,7 +250,11 @@ func TestATrueNodeUnderAnotherNumberHidesNoFork(t *testing.T) {
 
 // Bob was once an administrator. The thief appoints him again, so that the node rests on a device in his name.
 func TestANodeThatWasAdmittedInAFormerAdministratorsNameHidesNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANodeThatWasAdmittedInAFormerAdministratorsNameHidesNoFork)
+}
+
+func testANodeThatWasAdmittedInAFormerAdministratorsNameHidesNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob")
 	w.as("founder", func(c *client.Client) {
 		w.ok(c.SetAdmin(w.ctx, "bob", true))
@@ -298,7 +315,7 @@ func TestNotesPassOverTheNetworkToWhoeverJoinedAfterAFork(t *testing.T) {
 // history, under a generation that no administrator has started. Some evidence must still prove the fork.
 func TestTheServersCannotSpoilTheEvidenceOfTheirFork(t *testing.T) {
 	for name, generation := range map[string]uint32{"control": 0, "a made-up generation": 1} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			w := newWorld(t, "laptop", "bob")
 			names, sides := [2]string{"laptop", "bob"}, [2]*side{w.split("laptop"), w.main}
 			notes := [2]string{w.noteOf("laptop"), w.noteOf("bob")}

@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -56,6 +57,10 @@ func addCarol(ctx context.Context, c *client.Client) error {
 
 // See journal/bugs/a-failed-attempt-left-a-key-in-use.md.
 func TestAFailedAttemptToAddAReaderSendsOnlyWhatWasSignedFor(t *testing.T) {
+	faketime.Test(t, testAFailedAttemptToAddAReaderSendsOnlyWhatWasSignedFor)
+}
+
+func testAFailedAttemptToAddAReaderSendsOnlyWhatWasSignedFor(t *testing.T) {
 	s := stageWithDeals(t)
 	s.as("founder", func(c *client.Client) { s.enrol(c, "dave") })
 	carol := s.deviceOf(s.keyOf("carol").Public())
@@ -76,6 +81,10 @@ func TestAFailedAttemptToAddAReaderSendsOnlyWhatWasSignedFor(t *testing.T) {
 
 // The founder's device is lost just after its first amendment has applied.
 func TestANewReaderNeedsNoAdministratorToComeBack(t *testing.T) {
+	faketime.Test(t, testANewReaderNeedsNoAdministratorToComeBack)
+}
+
+func testANewReaderNeedsNoAdministratorToComeBack(t *testing.T) {
 	s := stageWithDeals(t)
 	ctx, lose := context.WithCancel(s.ctx)
 	defer lose()

@@ -23,7 +23,9 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -193,7 +195,7 @@ func TestADiffFromAboveShowsNoFalseWayToAProtectedDirectory(t *testing.T) {
 			return new(merkle.Walk).Set(k.state().Files, tag, merkle.Leaf(tag, k.symlink))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		faketime.Run(t, name, func(t *testing.T) {
 			k := newSiege(t)
 			k.as("founder", func(c *client.Client) {
 				fx.Must(c.Apply(k.ctx, client.Mkdir("/proj", client.Attr{}), client.Mkdir("/proj/keys", client.Attr{})))
@@ -243,6 +245,7 @@ func (k *siege) wantKeyIntact() {
 // They give a file of their own the ID of the protected one. A mount must not take the two for one
 // file, since no rename and no hard link can cross into a protected directory.
 func TestAForgedIDLeadsNoMountToOverwriteAProtectedFile(t *testing.T) {
+	skip.Slow(t)
 	// Alice only edits the outsiders' file. Its save fails, so her mount looks for where it has gone.
 	t.Run("as if it had moved", func(t *testing.T) {
 		k := newSiege(t)
@@ -427,6 +430,10 @@ func (k *siege) grantAndPoison(name string, evil *merkle.Node) {
 // A page of a listing ends at its cost. In a trie of empty branches that would come before the
 // first entry, and leave the client no tag to go on from.
 func TestAListingOfEmptyBranchesDoesNotPanic(t *testing.T) {
+	faketime.Test(t, testAListingOfEmptyBranchesDoesNotPanic)
+}
+
+func testAListingOfEmptyBranchesDoesNotPanic(t *testing.T) {
 	k := newSiege(t)
 	var hollow *merkle.Node
 	for range 16 {

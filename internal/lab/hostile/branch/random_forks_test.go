@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -520,6 +521,7 @@ func forestCount() uint64 {
 
 // With -v it counts the outcomes.
 func TestOneExchangeShowsEveryForkOfARandomForest(t *testing.T) {
+	skip.Slow(t)
 	var mu sync.Mutex
 	counts := map[string]int{}
 	t.Cleanup(func() {

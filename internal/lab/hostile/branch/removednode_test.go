@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -14,8 +15,8 @@ import (
 func TestARemovedNodesKeyRaisesAlarmsOnlyUntilAResume(t *testing.T) {
 	t.Parallel()
 	for name, isResumed := range map[string]bool{"before": false, "after": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			w := newWorld(t, "laptop", "bob", "carol")
 			w.addSecondNode("laptop")
 			w.main.amendWith(w.keyOf("founder"), removingSecondNode)

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/mounttest"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -149,8 +150,8 @@ func withholdProof(t *testing.T, few int32, patience time.Duration, prepare resu
 func TestNoResultOfAProgramComesWithoutProofOfItsFork(t *testing.T) {
 	for name, prepare := range resultsOfPrograms {
 		for few := range int32(2) {
-			t.Run(fmt.Sprint(name, " after ", few), func(t *testing.T) {
-				t.Parallel()
+			faketime.Run(t, fmt.Sprint(name, " after ", few), func(t *testing.T) {
+				faketime.Parallel(t)
 				withholdProof(t, few, moment, prepare)
 			})
 		}
@@ -159,7 +160,11 @@ func TestNoResultOfAProgramComesWithoutProofOfItsFork(t *testing.T) {
 
 // The servers order one renewal on both sides, which would carry the lease beyond the term that it had before the fork.
 func TestNoReadUnderARenewedLeaseComesWithoutProofOfItsFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNoReadUnderARenewedLeaseComesWithoutProofOfItsFork)
+}
+
+func testNoReadUnderARenewedLeaseComesWithoutProofOfItsFork(t *testing.T) {
+	faketime.Parallel(t)
 	withholdProof(t, 1, format.LeaseTerm+moment, func(w *world, c *client.Client) func() error {
 		fx.Must(c.Own(w.ctx, "/dir"))
 		fx.Must(c.Stat(w.ctx, "/dir/file"))
@@ -216,8 +221,8 @@ func TestNoDeviceIsSentBackToAnEarlierVersion(t *testing.T) {
 	}
 	for name, lie := range lies {
 		for _, path := range []string{"/dir/file", "/keys/file"} {
-			t.Run(name+" for "+strings.Split(path, "/")[1], func(t *testing.T) {
-				t.Parallel()
+			faketime.Run(t, name+" for "+strings.Split(path, "/")[1], func(t *testing.T) {
+				faketime.Parallel(t)
 				sendBack(t, path, lie)
 			})
 		}

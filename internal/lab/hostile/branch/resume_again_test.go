@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -115,8 +116,8 @@ func TestResumeRefusesAHorizonThatLostKeysCouldDate(t *testing.T) {
 		"while their rights stand":     func(*withdrawal) {},
 		"with the withdrawal repeated": (*withdrawal).withdrawAgain,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			w := newWithdrawal(t)
 			w.forgeFiles(w.evil)
 			w.expireAll()
@@ -132,7 +133,11 @@ func TestResumeRefusesAHorizonThatLostKeysCouldDate(t *testing.T) {
 }
 
 func TestAnAdministratorCanAcceptWhatWasNotAudited(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAnAdministratorCanAcceptWhatWasNotAudited)
+}
+
+func testAnAdministratorCanAcceptWhatWasNotAudited(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWithdrawal(t)
 	w.expireAll()
 	w.as("laptop", func(c *client.Client) { fx.Must(c.ResumeUnaudited(w.ctx, client.Head(w.head()), func() {})) })
@@ -146,7 +151,11 @@ func TestAnAdministratorCanAcceptWhatWasNotAudited(t *testing.T) {
 
 // The administrator worked a moment ago, so she knows that the horizon is backdated.
 func TestResumeRefusesAHorizonThatTheDeviceKnowsToBeFalse(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumeRefusesAHorizonThatTheDeviceKnowsToBeFalse)
+}
+
+func testResumeRefusesAHorizonThatTheDeviceKnowsToBeFalse(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	var evil state.State
 	s.as("founder", func(c *client.Client) {
@@ -169,7 +178,11 @@ func TestResumeRefusesAHorizonThatTheDeviceKnowsToBeFalse(t *testing.T) {
 // The founder never heard of the withdrawal. After her audit the servers forge a state,
 // and then order the withdrawal again, so that Bob has nothing to object to.
 func TestResumeAuditsUpToThePolicyThatItAmends(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumeAuditsUpToThePolicyThatItAmends)
+}
+
+func testResumeAuditsUpToThePolicyThatItAmends(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWithdrawal(t)
 	w.as("founder", func(c *client.Client) {
 		_, err := c.Resume(w.ctx, client.Head(w.head()), sync.OnceFunc(func() {
@@ -184,7 +197,11 @@ func TestResumeAuditsUpToThePolicyThatItAmends(t *testing.T) {
 
 // The founder resumes without knowing of the withdrawal, and makes up for it later.
 func TestRecoverRefusesAStateForgedWhileWithdrawnRightsStood(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testRecoverRefusesAStateForgedWhileWithdrawnRightsStood)
+}
+
+func testRecoverRefusesAStateForgedWhileWithdrawnRightsStood(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWithdrawal(t)
 	w.as("founder", func(c *client.Client) {
 		fx.Must(c.Resume(w.ctx, client.Head(w.head()), func() {}))
@@ -234,7 +251,11 @@ func orderFailedGrant(t *testing.T, more func(*stage, *client.Client)) *stage {
 
 // The grant was made again and withdrawn. On the branch, Bob has never been demoted.
 func TestAFailedGrantMakesNoAdministratorOnABranch(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAFailedGrantMakesNoAdministratorOnABranch)
+}
+
+func testAFailedGrantMakesNoAdministratorOnABranch(t *testing.T) {
+	faketime.Parallel(t)
 	s := orderFailedGrant(t, func(s *stage, c *client.Client) {
 		s.ok(c.SetAdmin(s.ctx, "bob", true))
 		s.ok(c.SetAdmin(s.ctx, "bob", false))
@@ -248,7 +269,11 @@ func TestAFailedGrantMakesNoAdministratorOnABranch(t *testing.T) {
 
 // Alice thought better of it, so her history has no withdrawal that would give Bob away.
 func TestResumeRefusesTheWorkOfAnAdministratorWhomItNeverKnew(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumeRefusesTheWorkOfAnAdministratorWhomItNeverKnew)
+}
+
+func testResumeRefusesTheWorkOfAnAdministratorWhomItNeverKnew(t *testing.T) {
+	faketime.Parallel(t)
 	s := orderFailedGrant(t, func(s *stage, c *client.Client) { s.ok(c.AddToGroup(s.ctx, "staff", "bob")) })
 	s.as("laptop", func(c *client.Client) {
 		_, err := c.Resume(s.ctx, client.Head(s.head()), func() {})
@@ -261,7 +286,11 @@ func TestResumeRefusesTheWorkOfAnAdministratorWhomItNeverKnew(t *testing.T) {
 // Frank's invitation is from after the founder's revocation. The servers raise his alarm
 // before he has seen any amendment, and the stolen key then ends that alarm.
 func TestRecoveryDoesNotForgetAnInvitation(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testRecoveryDoesNotForgetAnInvitation)
+}
+
+func testRecoveryDoesNotForgetAnInvitation(t *testing.T) {
+	faketime.Parallel(t)
 	s, _, size := stolenAdmin.stage(t)
 	request := fx.Must(client.NewDevice(s.home("frank"), "frank", "frank", nil))
 	s.as("laptop", func(c *client.Client) { s.ok(client.Accept(s.home("frank"), c.Invitation())) })
@@ -292,8 +321,8 @@ func TestRecoveryDoesNotForgetAnInvitation(t *testing.T) {
 // of hers is cut off, but the servers apply that one on the branch that she resumes.
 func TestResumeTakesBackItsOwnAmendmentThatHadFailed(t *testing.T) {
 	for _, what := range []string{"an enrolment", "a promotion"} {
-		t.Run(what, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, what, func(t *testing.T) {
+			faketime.Parallel(t)
 			s := newStage(t)
 			s.as("founder", func(c *client.Client) { s.enrol(c, "bob") })
 			s.applyFailedAmendment("founder", func(c *client.Client) error {
@@ -350,8 +379,8 @@ func (s *stage) cutOffFailedAmendment(by string, amend func(*client.Client) erro
 
 func TestResumeTakesBackAnotherDevicesAmendmentThatHadFailed(t *testing.T) {
 	for _, when := range []string{"before the audit", "after the audit"} {
-		t.Run(when, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, when, func(t *testing.T) {
+			faketime.Parallel(t)
 			s := newStage(t)
 			s.as("founder", func(c *client.Client) { s.enrol(c, "bob", "laptop") })
 			apply := s.cutOffFailedAmendment("laptop", func(c *client.Client) error { return c.SetAdmin(s.ctx, "bob", true) })
@@ -369,7 +398,11 @@ func TestResumeTakesBackAnotherDevicesAmendmentThatHadFailed(t *testing.T) {
 
 // The laptop has done nothing on the history that was cut off, so this amendment cannot have failed there.
 func TestResumeKeepsAnotherDevicesAmendmentThatWasMadeOnTheBranch(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumeKeepsAnotherDevicesAmendmentThatWasMadeOnTheBranch)
+}
+
+func testResumeKeepsAnotherDevicesAmendmentThatWasMadeOnTheBranch(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	s.as("founder", func(c *client.Client) { s.enrol(c, "bob", "laptop") })
 	s.noteOf("laptop")

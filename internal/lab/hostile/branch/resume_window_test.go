@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -73,7 +74,11 @@ func (s *stage) wantNoNewGeneration(err, want error) {
 }
 
 func TestResumeCatchesAStateForgedAfterItsAudit(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumeCatchesAStateForgedAfterItsAudit)
+}
+
+func testResumeCatchesAStateForgedAfterItsAudit(t *testing.T) {
+	faketime.Parallel(t)
 	s, forge := rollBack(t)
 	s.as("laptop", func(c *client.Client) {
 		// By the time that an audit reports progress, it has chosen where to stop.
@@ -83,7 +88,11 @@ func TestResumeCatchesAStateForgedAfterItsAudit(t *testing.T) {
 }
 
 func TestResumeRefusesAHorizonAfterItsHead(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumeRefusesAHorizonAfterItsHead)
+}
+
+func testResumeRefusesAHorizonAfterItsHead(t *testing.T) {
+	faketime.Parallel(t)
 	s, forge := rollBack(t)
 	s.as("laptop", func(c *client.Client) {
 		chosen := client.Head(s.head())
@@ -95,7 +104,11 @@ func TestResumeRefusesAHorizonAfterItsHead(t *testing.T) {
 }
 
 func TestASurveyWarnsOfAHorizonThatLostKeysCouldDate(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testASurveyWarnsOfAHorizonThatLostKeysCouldDate)
+}
+
+func testASurveyWarnsOfAHorizonThatLostKeysCouldDate(t *testing.T) {
+	faketime.Parallel(t)
 	s, forge := rollBack(t)
 	s.as("laptop", func(c *client.Client) {
 		warns := func() bool {

@@ -8,12 +8,15 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Bob and Carol have worked on two sides. The servers move Bob past a resume on true vouches, with no vector, and fall silent.
-func TestAJumpPastAResumeHidesNoFork(t *testing.T) {
-	t.Parallel()
+func TestAJumpPastAResumeHidesNoFork(t *testing.T) { faketime.Test(t, testAJumpPastAResumeHidesNoFork) }
+
+func testAJumpPastAResumeHidesNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "bob", "carol", "dave")
 	carols := w.split("carol")
 	ofCarol := w.noteOf("carol")

@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -99,8 +100,8 @@ func (s *stage) wantTampering(name string) {
 // one that has the old policy.
 func TestAVouchUnderAnOldPolicyCoversNoFalseState(t *testing.T) {
 	for name, l := range losses {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			s, old, _ := l.stage(t)
 			lie := s.state()
 			lie.Files = old.Files
@@ -146,8 +147,8 @@ func (s *stage) orderAgain(old state.State, from uint64) (size uint64) {
 // amendment on top of it.
 func TestAmendmentsOrderedAgainFoolNobodyWhoSawThem(t *testing.T) {
 	for name, l := range losses {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			s, old, from := l.stage(t)
 			var bobsNote string
 			s.as("bob", func(c *client.Client) { bobsNote = fx.Must(c.Note(s.ctx)) })
@@ -176,7 +177,11 @@ func TestAmendmentsOrderedAgainFoolNobodyWhoSawThem(t *testing.T) {
 // A stolen administrator's device enrols the newcomer on a branch from before it
 // was revoked.
 func TestANewcomerIsNotStartedOnRevokedKeys(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANewcomerIsNotStartedOnRevokedKeys)
+}
+
+func testANewcomerIsNotStartedOnRevokedKeys(t *testing.T) {
+	faketime.Parallel(t)
 	s, _, size := stolenAdmin.stage(t)
 	request := fx.Must(client.NewDevice(s.home("frank"), "frank", "frank", nil))
 	s.as("laptop", func(c *client.Client) { s.ok(client.Accept(s.home("frank"), c.Invitation())) })
@@ -193,12 +198,20 @@ func TestANewcomerIsNotStartedOnRevokedKeys(t *testing.T) {
 
 // Two outsiders put a file of theirs into the past of a protected directory, where
 // a writer who restored it would sign it.
-func TestOutsidersCannotForgeThePastOfAProtectedDirectory(t *testing.T) { forgeProtectedPast(t, false) }
+func TestOutsidersCannotForgeThePastOfAProtectedDirectory(t *testing.T) {
+	faketime.Test(t, testOutsidersCannotForgeThePastOfAProtectedDirectory)
+}
 
-func TestOutsidersCannotForgeThePastOfAnEndedProtection(t *testing.T) { forgeProtectedPast(t, true) }
+func testOutsidersCannotForgeThePastOfAProtectedDirectory(t *testing.T) { forgeProtectedPast(t, false) }
+
+func TestOutsidersCannotForgeThePastOfAnEndedProtection(t *testing.T) {
+	faketime.Test(t, testOutsidersCannotForgeThePastOfAnEndedProtection)
+}
+
+func testOutsidersCannotForgeThePastOfAnEndedProtection(t *testing.T) { forgeProtectedPast(t, true) }
 
 func forgeProtectedPast(t *testing.T, protectionEnds bool) {
-	t.Parallel()
+	faketime.Parallel(t)
 	s := newStage(t)
 	const path = "/keys/release.pub"
 	s.as("founder", func(c *client.Client) { s.enrol(c, "bob", "mallory", "oscar") })

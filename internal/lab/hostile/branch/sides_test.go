@@ -2,7 +2,6 @@ package branch
 
 import (
 	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/rootkey"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
@@ -51,7 +51,7 @@ func newWorldAt(t *testing.T, apply uint32, names ...string) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	w := &world{stage: &stage{t: t, ctx: ctx, dir: t.TempDir()}}
-	listener := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := fx.Must(faketime.Listen())
 	t.Cleanup(func() { listener.Close() })
 
 	key := fx.Key("node")

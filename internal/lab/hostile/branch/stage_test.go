@@ -2,7 +2,6 @@ package branch
 
 import (
 	"context"
-	"net"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/rootkey"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -46,7 +46,7 @@ func newStage(t *testing.T) *stage {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	s := &stage{t: t, ctx: ctx, dir: t.TempDir()}
-	listener := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := fx.Must(faketime.Listen())
 	t.Cleanup(func() { listener.Close() })
 
 	key := fx.Key("node")

@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -111,10 +112,14 @@ func (here *side) bloat(key format.PrivateKey) {
 
 // The thief cannot resume, so Alice's note is not stale to Bob, whose own policy shows the fork.
 func TestAMadeUpVectorAndALongLineageHideNoFork(t *testing.T) {
+	faketime.Test(t, testAMadeUpVectorAndALongLineageHideNoFork)
+}
+
+func testAMadeUpVectorAndALongLineageHideNoFork(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is about sizes")
 	}
-	t.Parallel()
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob")
 	short := len(w.noteOf("bob"))
 	bobs := w.split("bob")
@@ -128,11 +133,13 @@ func TestAMadeUpVectorAndALongLineageHideNoFork(t *testing.T) {
 	w.wantOneAlarm("laptop", "bob", w.main, bobs)
 }
 
-func TestALongVectorHidesNoFork(t *testing.T) {
+func TestALongVectorHidesNoFork(t *testing.T) { faketime.Test(t, testALongVectorHidesNoFork) }
+
+func testALongVectorHidesNoFork(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is about sizes")
 	}
-	t.Parallel()
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob")
 	bobs := w.split("bob")
 	w.revokeFounder()
@@ -142,7 +149,11 @@ func TestALongVectorHidesNoFork(t *testing.T) {
 
 // Bob's side has a made-up vector, and has revoked Alice. Hers has resumed and has a new node.
 func TestAMadeUpVectorHidesNoForkInAStaleNote(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAMadeUpVectorHidesNoForkInAStaleNote)
+}
+
+func testAMadeUpVectorHidesNoForkInAStaleNote(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "carol")
 	bobs := w.split("bob")
 	w.revokeFounder()
@@ -156,7 +167,11 @@ func TestAMadeUpVectorHidesNoForkInAStaleNote(t *testing.T) {
 
 // Alice and Bob write their notes on two sides, and the servers then try to bring both into a new generation.
 func TestResumesThatMakeBothNotesStaleHideNoFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testResumesThatMakeBothNotesStaleHideNoFork)
+}
+
+func testResumesThatMakeBothNotesStaleHideNoFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "carol")
 	key := w.keyOf("founder")
 	carols := w.split("carol")
@@ -183,7 +198,11 @@ func TestResumesThatMakeBothNotesStaleHideNoFork(t *testing.T) {
 
 // Two honest restores make each note stale to its reader. Bob has not reached the servers since the second.
 func TestTwoRestoresThatMakeBothNotesStaleRaiseNoAlarm(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testTwoRestoresThatMakeBothNotesStaleRaiseNoAlarm)
+}
+
+func testTwoRestoresThatMakeBothNotesStaleRaiseNoAlarm(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob")
 	key := w.keyOf("founder")
 	w.split("bob").amendWith(key, resumeHere)
@@ -219,8 +238,8 @@ func TestWhatHappensDuringAnExchangeHidesNoFork(t *testing.T) {
 			w.noteOf("laptop")
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		faketime.Run(t, name, func(t *testing.T) {
+			faketime.Parallel(t)
 			w := newWorld(t, "laptop", "bob")
 			carols := w.split("founder", "bob")
 			w.admitThiefsNode("founder")
@@ -242,8 +261,10 @@ func TestWhatHappensDuringAnExchangeHidesNoFork(t *testing.T) {
 
 // The servers are honest. Mallory has a copy of the history from before a revocation, and the revoked key. No device
 // would follow that to her node, so she signs its head herself. Carol has joined since, and has nothing but her invitation.
-func TestAMadeUpBranchRaisesNoAlarm(t *testing.T) {
-	t.Parallel()
+func TestAMadeUpBranchRaisesNoAlarm(t *testing.T) { faketime.Test(t, testAMadeUpBranchRaisesNoAlarm) }
+
+func testAMadeUpBranchRaisesNoAlarm(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "mallory")
 	madeUp := w.split("mallory")
 	w.revokeFounder()

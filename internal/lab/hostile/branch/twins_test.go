@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -34,7 +35,11 @@ func (w *world) wantRefused(reader, note string) {
 }
 
 func TestAForkUnderReplacedRootKeysEndsWithAnErrorOnBothSides(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAForkUnderReplacedRootKeysEndsWithAnErrorOnBothSides)
+}
+
+func testAForkUnderReplacedRootKeysEndsWithAnErrorOnBothSides(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "carol")
 	carols := w.split("laptop", "carol")
 	w.resumeWithOwnRoot("laptop", carols)
@@ -50,7 +55,11 @@ func TestAForkUnderReplacedRootKeysEndsWithAnErrorOnBothSides(t *testing.T) {
 }
 
 func TestNewNotesShowAForkWhoseOldOnesAreBothStale(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNewNotesShowAForkWhoseOldOnesAreBothStale)
+}
+
+func testNewNotesShowAForkWhoseOldOnesAreBothStale(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "carol")
 	bobs := w.split("laptop", "bob")
 	notes := map[string]string{"carol": w.noteOf("bob"), "bob": w.noteOf("carol")}
@@ -66,7 +75,11 @@ func TestNewNotesShowAForkWhoseOldOnesAreBothStale(t *testing.T) {
 }
 
 func TestARootKeyFromABranchThatLostCountsOnlyUntilItsSignerIsReplaced(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testARootKeyFromABranchThatLostCountsOnlyUntilItsSignerIsReplaced)
+}
+
+func testARootKeyFromABranchThatLostCountsOnlyUntilItsSignerIsReplaced(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob", "carol")
 	lost, file := w.split("laptop"), w.home("spare")
 	w.withOwnRoot("laptop", func(r *client.Root) { w.ok(r.AddKey(w.ctx, "spare", w.newRootKey(file))) })

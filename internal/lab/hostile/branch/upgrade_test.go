@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -44,7 +45,11 @@ func (w *world) wantKey(want string) {
 
 // The upgrade is ordered between a link's signature and the link. The directory's rule then changes too.
 func TestAnUpgradeInTheMiddleOfAChainRaisesNoAlarm(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testAnUpgradeInTheMiddleOfAChainRaisesNoAlarm)
+}
+
+func testAnUpgradeInTheMiddleOfAChainRaisesNoAlarm(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorldWithOldLinks(t)
 	past := map[string]client.Saved{"second": w.saveKey("second")}
 	var upgrade sync.Once
@@ -82,7 +87,11 @@ func TestAnUpgradeInTheMiddleOfAChainRaisesNoAlarm(t *testing.T) {
 
 // Honest servers are restored from a backup that lacks the upgrade, so the resume brings it again.
 func TestARestoreFromBeforeAnUpgradeCanBeRecoveredFrom(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testARestoreFromBeforeAnUpgradeCanBeRecoveredFrom)
+}
+
+func testARestoreFromBeforeAnUpgradeCanBeRecoveredFrom(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorldWithOldLinks(t)
 	restored := w.split()
 	w.as("founder", func(c *client.Client) { w.ok(c.AddToGroup(w.ctx, "staff", "carol")) })

@@ -10,12 +10,17 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 // The servers void Alice's update on her side, and apply it on Bob's.
 func TestNotSavedOnOneSideAndReadOnTheOtherIsAFork(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testNotSavedOnOneSideAndReadOnTheOtherIsAFork)
+}
+
+func testNotSavedOnOneSideAndReadOnTheOtherIsAFork(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "laptop", "bob")
 	splitAt(w.split("laptop"), w.main, format.Void, func(s *format.Structure) bool { return s.Op == format.OpUpdate })
 	w.command("laptop", func(ctx context.Context, c *client.Client) {
@@ -36,7 +41,11 @@ func TestNotSavedOnOneSideAndReadOnTheOtherIsAFork(t *testing.T) {
 // The servers void Carol's enrolment on the main side, and apply it on a side of her own.
 // Dave is approved next and gets the same number, so his counter passes for hers.
 func TestANewcomerWhoseNumberIsAnothersIsNotToldConsistent(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANewcomerWhoseNumberIsAnothersIsNotToldConsistent)
+}
+
+func testANewcomerWhoseNumberIsAnothersIsNotToldConsistent(t *testing.T) {
+	faketime.Parallel(t)
 	w := newWorld(t, "bob")
 	w.command("founder", func(ctx context.Context, c *client.Client) {
 		requests := map[string]client.Request{}
@@ -67,7 +76,11 @@ func TestANewcomerWhoseNumberIsAnothersIsNotToldConsistent(t *testing.T) {
 
 // The home cannot know that it has been rolled back, and uses the same counters on another branch.
 func TestANoteFromBeforeADiskWasRolledBackIsNotConsistent(t *testing.T) {
-	t.Parallel()
+	faketime.Test(t, testANoteFromBeforeADiskWasRolledBackIsNotConsistent)
+}
+
+func testANoteFromBeforeADiskWasRolledBackIsNotConsistent(t *testing.T) {
+	faketime.Parallel(t)
 	s := newStage(t)
 	s.as("founder", func(c *client.Client) { s.enrol(c, "bob") })
 	journal := filepath.Join(home.Dir(s.home("bob")).State(), "journal")

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 const defaultSchedules = 600
@@ -34,6 +36,7 @@ var neededEvents = []string{
 }
 
 func TestSchedules(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	n := *schedules
 	if testing.Short() {
@@ -118,7 +121,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	for _, m := range withoutRules {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
-			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", m.overlay(t), ".", "-run", "Schedules", "-only", m.want)
+			test := exec.CommandContext(t.Context(), "go", "test", "-tags=slow", "-vet=off", "-overlay", m.overlay(t), ".", "-run", "Schedules", "-only", m.want)
 			out, _ := test.CombinedOutput()
 			if !strings.Contains(string(out), m.want) {
 				t.Errorf("the usual schedules do not miss the rule:\n%s", out)

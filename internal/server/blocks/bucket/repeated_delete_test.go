@@ -12,6 +12,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
@@ -80,6 +81,7 @@ func TestARepeatedDeleteRemovesNoBlockThatWasClaimedDuringTheSweep(t *testing.T)
 
 // A gateway gives up on a delete, which the store carries out after another sweep has emptied the trash.
 func TestALateDeleteRemovesNoLiveBlock(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for _, status := range []int{http.StatusGatewayTimeout, http.StatusServiceUnavailable, -1} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
