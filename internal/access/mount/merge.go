@@ -253,7 +253,11 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 		if err != nil {
 			return err
 		}
-		if d.mayReplace(&newest) && !undoesHolder {
+		undoesEarlierHolder, err := overtaking{f, n, newest}.undoesPreviousHolder(ctx)
+		if err != nil {
+			return err
+		}
+		if d.mayReplace(&newest) && !undoesHolder && !undoesEarlierHolder {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			d.replaces = &newest

@@ -26,8 +26,17 @@ type overtaking struct {
 	newer client.Info
 }
 
-// showToOpen has the node show the newer version under its draft, or fails with ESTALE. The read that has found that version began at a serial.
+// showToOpen has the node show the newer version under its draft, or drops a draft whose lock is lost, or fails with ESTALE.
+// The read that has found that version began at a serial.
 func (o overtaking) showToOpen(ctx context.Context, began uint64) error {
+	if f, n := o.fs, o.node; n.draft.lostItsLock() { // It can never be saved, and need not stand in the way.
+		f.keepIfBystander(n)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		n.dropFenced()
+		go f.dropStalePages(n)
+		return nil
+	}
 	if replaces, err := o.draftReplacesIt(ctx); replaces || err != nil {
 		return err
 	}
@@ -76,6 +85,17 @@ func (o overtaking) editRacesWithIt(ctx context.Context) (bool, error) {
 	return !wasLocked && err == nil, err
 }
 
+// undoesPreviousHolder reports whether the draft is an edit under a lock that would replace what was written under one.
+// A rewrite by a holder's child, or by a command, shows only in the history.
+func (o overtaking) undoesPreviousHolder(ctx context.Context) (bool, error) {
+	d := o.node.draft
+	base := d.base.Info()
+	if d.isRewrite() || len(d.holders)+len(d.employers) == 0 || base.Tree == o.newer.Tree || !d.mayReplace(&o.newer) {
+		return false, nil
+	}
+	return o.fs.mayBeFencedSince(ctx, o.node, &base)
+}
+
 // draftFollowsIt reports whether the draft is a rewrite that was written after the newer version, and overwrites all of that.
 func (o overtaking) draftFollowsIt(ctx context.Context) (bool, error) {
 	d := o.node.draft
@@ -95,7 +115,7 @@ func (o overtaking) draftFitsOntoIt(ctx context.Context) (bool, error) {
 	}
 	isBehind := f.isBehind(n)
 	cutsIt := d.isCutOvertaken(&o.newer) && (!d.cut.onlyLengthens() || d.cut.fencedSince)
-	if d.lostItsLock() || cutsIt || d.overwritesAppends(&o.newer) && !isBehind {
+	if cutsIt || d.overwritesAppends(&o.newer) && !isBehind {
 		return false, nil
 	}
 	if undoes, err := f.undoesNextHolder(ctx, n, &o.newer); undoes || err != nil {
