@@ -44,7 +44,7 @@ func TestSchedules(t *testing.T) {
 				}
 				counts, err := s.Run()
 				if err != nil {
-					t.Errorf("%v\nreplay it: go test ./internal/lab/sim -run Schedules -first %d -schedules 1", err, s.Seed)
+					t.Errorf("%v\nreplay it: go test -tags slow ./internal/lab/sim -run Schedules -first %d -schedules 1", err, s.Seed)
 				}
 				mu.Lock()
 				total[map[bool]string{false: "schedules, honest", true: "schedules, hostile"}[s.Hostile]]++

@@ -50,7 +50,7 @@ func TestSchedules(t *testing.T) {
 		}
 		counts, err := s.Run()
 		if err != nil && strings.Contains(err.Error(), *only) {
-			t.Fatalf("%v\nreplay it: go test ./internal/lab/sim/revoked -run Schedules -first %d -schedules 1", err, seed)
+			t.Fatalf("%v\nreplay it: go test -tags slow ./internal/lab/sim/revoked -run Schedules -first %d -schedules 1", err, seed)
 		}
 		for event, count := range counts {
 			total[event] += count
