@@ -157,6 +157,7 @@ func testProtectedDirectory(t *testing.T) {
 
 // A writer that crashes at any step costs the others a little time, and no more.
 func TestAWriterCrashesInAProtectedDirectory(t *testing.T) {
+	skip.Slow(t)
 	cluster, alice, _ := start(t, 3)
 	carol := as(t, cluster, "carol")
 	alice.apply(client.Mkdir("/keys", none))

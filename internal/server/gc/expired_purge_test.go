@@ -13,10 +13,12 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The index of another file is lost, so no sweep frees what has expired. See journal/bugs/a-purge-left-refused-saves.md.
 func TestAPurgeErasesAVersionThatHasExpired(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	c := inproc.Start(t, 1)
 	ctx := patient(t)

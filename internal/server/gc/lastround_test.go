@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/gc"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
@@ -44,6 +45,7 @@ func briefServer(t *testing.T) *fixture.Server {
 
 // Such a round would fail, and put off the next.
 func TestNoRoundBeginsBeforeTheNodeIsReady(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	server, limit := briefServer(t), patient(t)
 	ctx, stop := context.WithCancel(limit)
@@ -66,6 +68,7 @@ func TestNoRoundBeginsBeforeTheNodeIsReady(t *testing.T) {
 }
 
 func TestARoundThatAShutdownCutsShortIsNotDone(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	server := briefServer(t)
 	diary, long := filepath.Join(t.TempDir(), "diary"), time.Now().Add(-time.Hour).Truncate(time.Second)

@@ -20,6 +20,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
@@ -101,6 +102,7 @@ func TestEveryKindOfFullStoreIsSwept(t *testing.T) {
 
 // No upload ends within the time after which a silent store is down.
 func TestASlowLinkIsNoOutage(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	link := rate.NewLimiter(40e6/8, 64<<10)
 	_, b := behind(t, func(_ http.ResponseWriter, r *http.Request) bool {
@@ -122,6 +124,7 @@ func TestASlowLinkIsNoOutage(t *testing.T) {
 }
 
 func TestThrottlingIsNoOutage(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	var refusals atomic.Int64
 	_, b := behind(t, func(w http.ResponseWriter, _ *http.Request) bool {
@@ -143,6 +146,7 @@ func TestThrottlingIsNoOutage(t *testing.T) {
 }
 
 func TestAGatewayWithNoStoreBehindItIsAnOutage(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	_, b := behind(t, func(w http.ResponseWriter, _ *http.Request) bool { return refuse(w, 503, "ServiceUnavailable") })
 	h, block := someBlock(10)
@@ -152,6 +156,7 @@ func TestAGatewayWithNoStoreBehindItIsAnOutage(t *testing.T) {
 }
 
 func TestTheCheckFailsUnlessWaitingCouldHelp(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for code, test := range map[string]struct {
 		status int
