@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -9,22 +10,23 @@ import (
 // Looking ahead cannot foresee every refusal. So a path may have been cleared for a change that is then left.
 // It gets back what the chosen history had there, and is never left with less than on both histories.
 
-// putBack does that for x, and reports whether there was anything to put back.
-func (r *resaver) putBack(ctx context.Context, x *CutOff) (bool, error) {
+// putBack does that for x, and reports whether it has put back anything, and whether all.
+func (r *resaver) putBack(ctx context.Context, x *CutOff) (hasBegun, isWhole bool, _ error) {
 	if x.Op == "remove" || x.Op == "setattr" || !isWithinAny(x.target(), r.vacated) {
-		return false, nil
+		return false, false, nil
 	}
 	was, err := r.chosen.entry(ctx, x.target())
 	if was == nil {
-		return false, err
+		return false, false, err
 	}
 	before := len(r.parents)
 	err = r.copyChosen(ctx, x, x.target(), was)
 	r.adopt(x)
+	isWhole = err == nil
 	if ctx.Err() == nil && !endsRepeating(err) { // as if the path is taken: x is reported as left in any case
 		err = nil
 	}
-	return len(r.parents) > before, err
+	return len(r.parents) > before, isWhole, err
 }
 
 func isWithinAny(name string, paths map[string]bool) bool {
@@ -44,7 +46,7 @@ func (r *resaver) copyChosen(ctx context.Context, x *CutOff, name string, was *I
 	if err := r.ensureDirs(ctx, path.Dir(name), x); err != nil {
 		return err
 	}
-	saved, err := r.Apply(ctx, Recreate(name, *was).IfAbsent())
+	saved, err := r.tree.Apply(ctx, Recreate(name, *was).IfAbsent())
 	if err != nil {
 		return err
 	}
@@ -55,9 +57,11 @@ func (r *resaver) copyChosen(ctx context.Context, x *CutOff, name string, was *I
 	}
 	_, children, err := r.chosen.ReadDir(ctx, name)
 	for _, child := range children {
-		if err := r.copyChosen(ctx, x, path.Join(name, child.Name), &child); ctx.Err() != nil || endsRepeating(err) {
-			return err
+		failure := r.copyChosen(ctx, x, path.Join(name, child.Name), &child)
+		if ctx.Err() != nil || endsRepeating(failure) {
+			return failure
 		}
+		err = cmp.Or(err, failure)
 	}
 	return err
 }

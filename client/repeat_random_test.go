@@ -96,6 +96,8 @@ type splitHistory struct {
 	cutAgain  []string // Dave's, once he has recovered. A second restore cuts them off.
 	stops     []string // see stopSavingAgain
 	meanwhile []string // Alice's, before Dave's last two runs
+	quota     int64    // of files in /docs once Alice has resumed, or 0
+	outcome   string   // what play has ended with
 }
 
 func randomSplit(r *rand.Rand) *splitHistory {
@@ -220,6 +222,9 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 	alice.ok(alice.resume())
 	h.since = alice.takeSome(h.since)
 	theirs := alice.texts("/docs")
+	if h.quota > 0 {
+		alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Files: h.quota}, "/docs"))
+	}
 	must(dave.Recover(dave.ctx))
 	if len(h.cutAgain) > 0 {
 		cutOff(&h.cutAgain)
@@ -232,7 +237,7 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 	halfway := alice.texts("/docs")
 	h.meanwhile = alice.takeSome(h.meanwhile)
 	overtaken := alice.texts("/docs")
-	dave.saveAgain()
+	metQuota := dave.saveAgain() > 0 && h.quota > 0 // so that the second run may take changes out of order
 	dave.saveAgain()
 	hasColleague := hasStep(h.cut, "alice")
 	herLeft := 0
@@ -240,6 +245,8 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 		herLeft = alice.saveAgain()
 	}
 	final, left := dave.texts("/docs"), must(dave.CutOff())
+
+	h.outcome = fmt.Sprint(len(left), " left, ", final.describe("/docs"))
 
 	isLeft := func(text string) bool {
 		if slices.ContainsFunc(h.cut, func(step string) bool {
@@ -277,7 +284,13 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 		}
 	}
 	isInexact := hasStep(h.stops, "power") || hasStep(h.cut, "unrecorded")
-	undisturbed := len(h.chosen)+len(h.since)+len(h.cutAgain)+len(h.meanwhile) == 0 && !isInexact && !hasColleague
+	undisturbed := len(h.chosen)+len(h.since)+len(h.cutAgain)+len(h.meanwhile) == 0 && !isInexact && !hasColleague && !metQuota
+	for name, text := range daves[0] {
+		bothHadAFile := text != isDir && overtaken[name] != "" && overtaken[name] != isDir && theirs[name] != ""
+		if h.quota > 0 && bothHadAFile && final[name] == "" && len(h.cutAgain)+len(h.meanwhile) == 0 && !isInexact {
+			complaint = "both histories had " + name + ", and it is gone"
+		}
+	}
 	named := maps.Clone(final)
 	maps.DeleteFunc(named, func(name, _ string) bool { return strings.Contains(name, ".cut-off") })
 	if complaint == "" && undisturbed && len(left) == 0 && !maps.Equal(named, daves[0]) {
@@ -286,7 +299,7 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 	if complaint == "" {
 		return ""
 	}
-	return fmt.Sprintf("%s\n%q\nDave saw %s\nand now, with %d left, %s", complaint, *h, daves[0].describe("/docs"), len(left), final.describe("/docs"))
+	return fmt.Sprintf("%s\n%#v\nDave saw %s\nand now, with %d left, %s", complaint, *h, daves[0].describe("/docs"), len(left), final.describe("/docs"))
 }
 
 func TestSavingAgainLosesNothingInRandomHistories(t *testing.T) {
@@ -303,6 +316,51 @@ func TestSavingAgainLosesNothingInRandomHistoriesWhereAColleagueChangedNames(t *
 		h.cut = withColleague(r, h.cut)
 		if complaint := h.play(t); complaint != "" {
 			t.Error(complaint)
+		}
+	})
+}
+
+// withSpans puts in steps that move a name's entry aside, and fill that name again later.
+func withSpans(r *rand.Rand, steps []string) []string {
+	for i := range 1 + r.IntN(3) {
+		at := r.IntN(len(steps)/2 + 1)
+		name := oneOf(r, "a/x", "a/y", "b/x", "a/s")
+		refill := fmt.Sprint("write ", name, " refill", i)
+		if name == "a/s" {
+			refill = "mkdir a/s"
+		}
+		steps = slices.Insert(steps, at+r.IntN(len(steps)-at), refill)
+		steps = slices.Insert(steps, at, fmt.Sprint("mv ", name, " ", name, i))
+	}
+	return steps
+}
+
+func TestSavingAgainLosesNothingInRandomHistoriesUnderAQuota(t *testing.T) {
+	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
+		h := randomSplit(r)
+		h.cut = withSpans(r, h.cut)
+		h.quota = 8 + r.Int64N(8)
+		if complaint := h.play(t); complaint != "" {
+			t.Error(complaint)
+		}
+	})
+}
+
+// Under any quota spans are staged, so this holds the stage against the real tree.
+func TestAQuotaWithRoomChangesNothingInRandomHistories(t *testing.T) {
+	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
+		random := randomSplit(r)
+		cut := withSpans(r, random.cut)
+		var outcomes []string
+		for _, quota := range []int64{0, 1000} {
+			h := splitHistory{common: slices.Clone(random.common), cut: slices.Clone(cut), since: slices.Clone(random.since), quota: quota}
+			if complaint := h.play(t); complaint != "" {
+				t.Fatal(complaint)
+			}
+			outcomes = append(outcomes, h.outcome)
+		}
+		if outcomes[0] != outcomes[1] {
+			t.Errorf("%q\n%q\n%q\nwith no quota: %s\nwith one:      %s", random.common, cut, random.since, outcomes[0], outcomes[1])
 		}
 	})
 }

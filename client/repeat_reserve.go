@@ -23,13 +23,15 @@ func (u Usage) plus(v Usage) Usage { return Usage{Bytes: u.Bytes + v.Bytes, File
 
 func (r reserve) add(name string, u Usage) { r[name] = r[name].plus(u) }
 
-func (r reserve) subtract(name string, u Usage) { r.add(name, Usage{Bytes: -u.Bytes, Files: -u.Files}) }
+// counts reports whether an entry that this user makes at a path falls under the quota.
+func (q Quota) counts(name string) bool {
+	return q.OfUser() || strings.HasPrefix(name, strings.TrimSuffix(q.Subject, "/")+"/")
+}
 
 // under adds up what a quota would count.
 func (r reserve) under(q *Quota) (sum Usage) {
-	inside := strings.TrimSuffix(q.Subject, "/") + "/"
 	for name, usage := range r {
-		if q.OfUser() || strings.HasPrefix(name, inside) {
+		if q.counts(name) {
 			sum = sum.plus(usage)
 		}
 	}
@@ -64,11 +66,15 @@ func (r *resaver) findReserves(ctx context.Context, list []CutOff, earlier map[c
 			return fail(x.Op, x.Path, err)
 		}
 		r.progress()
-		if was != nil {
-			x.reserve = reserve{x.Path: usageOfEntry(was).Usage}
+		switch {
+		case was == nil:
+		case was.IsDir():
+			x.reserve = reserve{x.Path: {Files: 1}}
+		default:
+			x.reserve = reserve{x.Path: {Bytes: was.Size, Files: 1}}
 		}
 	}
-	return r.findRefills(ctx, list, earlier)
+	return r.findSpans(ctx, list, earlier)
 }
 
 func (r *resaver) exists(ctx context.Context, name string) bool {
@@ -81,19 +87,12 @@ func (r *resaver) checkReserve(ctx context.Context, x *CutOff, freed Usage, chan
 	if len(r.reserve)+len(x.reserve) == 0 {
 		return nil
 	}
-	var growth Usage
-	for _, h := range changes {
-		if h.plain.Action.Creates() || h.plain.Action == format.HardLink {
-			growth.Bytes += h.content.Size()
-			growth.Files++
-		}
-	}
-	step := reserve{x.target(): {growth.Bytes - freed.Bytes, growth.Files - freed.Files}}
+	step := reserve{x.target(): growthOf(changes, freed)}
 	released := reserve{x.target(): r.reserve[x.target()], x.fills: r.reserve[x.fills]}
 	for _, dir := range slices.Compact([]string{path.Dir(x.Path), path.Dir(x.target())}) {
 		quotas, err := r.QuotasAt(ctx, dir)
 		lacksRoom := func(q Quota) bool {
-			used := cmp.Or(q.Used, new(Usage))
+			used := cmp.Or(q.Used, new(Usage)).plus(r.staged.under(&q))
 			held, gone, added, grown := r.reserve.under(&q), released.under(&q), x.reserve.under(&q), step.under(&q)
 			return exceedsWithReserve(q.Limit.Bytes, used.Bytes, held.Bytes-gone.Bytes, added.Bytes, grown.Bytes) ||
 				exceedsWithReserve(q.Limit.Files, used.Files, held.Files-gone.Files, added.Files, grown.Files)
@@ -103,6 +102,17 @@ func (r *resaver) checkReserve(ctx context.Context, x *CutOff, freed Usage, chan
 		}
 	}
 	return nil
+}
+
+// growthOf returns the most that changes can add to a quota's usage, if they are sure to give back freed.
+func growthOf(changes []Change, freed Usage) Usage {
+	growth := Usage{Bytes: -freed.Bytes, Files: -freed.Files}
+	for _, h := range changes {
+		if h.plain.Action.Creates() || h.plain.Action == format.HardLink {
+			growth = growth.plus(Usage{Bytes: h.content.Size(), Files: 1})
+		}
+	}
+	return growth
 }
 
 // exceedsWithReserve leaves it to the servers if nothing is reserved, and passes a step that needs no room.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestSavingAgainGivesARewriteItsName(t *testing.T) {
@@ -84,11 +83,11 @@ func TestSavingAgainLeavesNoRenamedFilesNameEmptyUnderAFullQuota(t *testing.T) {
 		{"write f older", "mv f aside; create f; write f new", "aside=older f=new", client.Usage{Bytes: 7}, client.Usage{Bytes: 8}},
 		{"write f old", "mv f aside; write tmp new; mv tmp f", "aside=old f=new", client.Usage{Files: 1}, client.Usage{Files: 2}},
 		{"write f 1; write f.1 0", "mv f.1 f.2; mv f f.1; write f 2", "f.1=1 f.2=0 f=2", client.Usage{Files: 2}, client.Usage{Files: 3}},
-		{"write f 1; write f.1 0", "mv f f.1; write f 2", "f.1=1 f=2", client.Usage{Files: 1}, client.Usage{Files: 2}},
+		{"write f 1; write f.1 0", "mv f f.1; write f 22", "f.1=1 f=22", client.Usage{Bytes: 2}, client.Usage{Bytes: 3, Files: 2}},
 		{"write f old; write junk 12", "mv f aside; rm junk; write f new", "aside=old f=new", client.Usage{Bytes: 5}, client.Usage{Bytes: 6}},
 		{"write a 0; write b 1", "mv a a.1; mv b b.1; write b 2; write a 3", "a.1=0 a=3 b.1=1 b=2", client.Usage{Files: 3}, client.Usage{Files: 4}},
 		{"mkdir d; write d/f old", "mv d e; mkdir d; write d/f new", "d/ d/f=new e/ e/f=old", client.Usage{Files: 3}, client.Usage{Files: 4}},
-		{"mkdir d; write d/f old", "mv d e; rm e/f; rm e; mkdir d; write d/f new", "d/ d/f=new", client.Usage{Files: 1}, client.Usage{Bytes: 3, Files: 2}},
+		{"mkdir d; write d/f old", "mv d e; rm e/f; rm e; mkdir d; write d/f newer", "d/ d/f=newer", client.Usage{Bytes: 4}, client.Usage{Bytes: 5, Files: 2}},
 		{"mkdir d; write d/f old", "rm d/f; mv d e; mkdir d; write d/f new", "d/ d/f=new e/", client.Usage{Files: 2}, client.Usage{Files: 3}},
 	} {
 		for _, isFull := range []bool{true, false} {
@@ -109,15 +108,80 @@ func TestSavingAgainLeavesNoRenamedFilesNameEmptyUnderAFullQuota(t *testing.T) {
 	}
 }
 
-// No forecast of room shows that the successor will be refused.
+// Like any other update, one that adds nothing passes a quota that is exceeded already.
+func TestSavingAgainMakesASpanThatNeedsNoRoom(t *testing.T) {
+	t.Parallel()
+	for _, test := range []cutOffCase{
+		{common: "write f 1; write f.1 0", daveCut: "mv f f.1; write f 2", want: "f.1=1 f=2"},
+		{common: "mkdir d; write d/f old", daveCut: "mv d e; rm e/f; rm e; mkdir d; write d/f new", want: "d/ d/f=new"},
+	} {
+		t.Run(test.daveCut, func(t *testing.T) {
+			th := test.split(t)
+			th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 1}, "/docs"))
+			if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); left > 0 || got != test.want {
+				t.Errorf("%d changes were left, and there is %s", left, got)
+			}
+		})
+	}
+}
+
+// It is a rule that refuses the successor, and the quota that refuses a copy.
 func TestSavingAgainPutsBackARenamedFileUnderAFullQuota(t *testing.T) {
-	openbug.Expect(t)
 	th := cutOffCase{common: "write f old; mkdir d; write d/g new", daveCut: "mv f aside; mv d/g f", since: "lock d"}.split(t)
 	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 3}, "/docs"))
 	th.dave.saveAgain()
 	if th.dave.texts("/docs")["/docs/f"] == "" {
-		openbug.Shown(t, "both histories had f, and now there is only %s", th.dave.contents("/docs"))
+		t.Errorf("both histories had f, and now there is only %s", th.dave.contents("/docs"))
 	}
+	th.alice.perform("unlock d")
+	if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); left > 0 || got != "aside=old d/ f=new" {
+		t.Errorf("once the successor can follow, %d changes are left, and there is %s", left, got)
+	}
+}
+
+func TestSavingAgainGoesOnWhereverASpanWasStopped(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []string{"before 1", "after 1"} {
+		t.Run(stop, func(t *testing.T) {
+			th := cutOffCase{
+				common:  "write f 1; write f.1 0; write g old",
+				daveCut: "mv f.1 f.2; mv f f.1; rm g; write g new; write tmp 2; mv tmp f; write f 3; rm f.2",
+			}.split(t)
+			th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 4}, "/docs"))
+			th.dave.stopSavingAgain(stop)
+			if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); left > 0 || got != "f.1=1 f=3 g=new" {
+				t.Errorf("%d changes were left, and there is %s", left, got)
+			}
+		})
+	}
+}
+
+func TestSavingAgainDemandsRoomForASpanThatFitsNoUpdate(t *testing.T) {
+	th := newTheft(t)
+	th.alice.perform("mkdir site; write site/f old")
+	const files = client.MaxChanges/2 + 1 // each takes two changes
+	th.rollBack(func() {
+		dave := as(t, th.Cluster, "dave")
+		dave.perform("mv site old; mkdir site")
+		var changes []client.Change
+		for i := range files {
+			changes = append(changes, client.Write(fmt.Sprint("/docs/site/", i), nil, none))
+		}
+		dave.apply(changes...)
+		dave.perform("write site/f new")
+	})
+	th.alice.ok(th.alice.resume())
+	must(th.dave.Recover(th.dave.ctx))
+	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: files}, "/docs"))
+	if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); left == 0 || got != "site/ site/f=old" {
+		t.Fatalf("%d changes were left, and there is %.100s", left, got)
+	}
+	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: files + 10}, "/docs"))
+	if left := th.dave.saveAgain(); left > 0 {
+		t.Errorf("with room, %d changes were left", left)
+	}
+	th.dave.reads("/docs/site/f", "new")
+	th.dave.reads("/docs/old/f", "old")
 }
 
 func TestSavingAgainCallsNoWriteOfItsOwnAnothers(t *testing.T) {

@@ -32,9 +32,21 @@ type step struct {
 	// outcome.at then no longer has that version, and has that ChangeTime.
 	versionBefore uint64
 	changeTime    int64
+	// span has the steps of all changes that are made in one update with this one. Until
+	// that is done their versions are staged, and the fields above describe its witness.
+	span []step
+
+	isUnreported bool // this run has found it done; it is not stored
 }
 
 func (s *step) Code(c *codec.Coder) {
+	s.codeOne(c)
+	if c.More(len(s.span) > 0) {
+		codec.Each(c, &s.span, MaxChanges, func(c *codec.Coder, s *step) { s.codeOne(c) })
+	}
+}
+
+func (s *step) codeOne(c *codec.Coder) {
 	const maxPath = format.MaxDepth * (MaxName + 1)
 	codec.Uint(c, &s.generation)
 	codec.Uint(c, &s.stamp)
@@ -65,8 +77,12 @@ func (l repeatLog) read() (map[changeKey]step, error) {
 	for _, record := range records {
 		var s step
 		plain, err := l.box.Open(nil, nil, record, nil)
-		if err == nil && codec.Decode(plain, &s) == nil {
-			steps[s.changeKey] = s
+		if err != nil || codec.Decode(plain, &s) != nil {
+			continue
+		}
+		steps[s.changeKey] = s
+		for i := 0; s.done && i < len(s.span); i++ {
+			steps[s.span[i].changeKey] = s.span[i]
 		}
 	}
 	return steps, err
