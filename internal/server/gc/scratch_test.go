@@ -65,6 +65,7 @@ func testScratchContentsGoAndAllOthersStay(t *testing.T) {
 		t.Errorf("moving a scratch file out gave %v", err)
 	}
 	collectOften(t, ctx, c)
+	fixture.Must(bob.WriteFile(ctx, "/later", nil)) // so that Alice has dated no state after the view's, which must outlast the period
 	old := fixture.Must(bob.View(ctx))
 	for _, name := range []string{"/source", "/copied", "/cache/source", "/cache/copied", "/cache/evicted"} {
 		fixture.Must(bob.Apply(ctx, client.Remove(name)))

@@ -50,3 +50,41 @@ func TestBackdatedMarksExpireOnlyWhatAMajorityFindsOld(t *testing.T) {
 		}
 	}
 }
+
+// Seals date later epochs, but reads are still answered at the base.
+func TestAStateThatWasLatelyGivenOutAsThePresentDoesNotExpire(t *testing.T) {
+	team := fx.NewTeam(0)
+	s := team.Server()
+	defer s.Close()
+	admin := team.Client(0)
+	count := func(x format.Structure) *ledger.Epoch {
+		fx.Must(admin.Accept(s.Answer(admin, nil, s.Size(), nil)))
+		return s.OrderOps(admin.SignCounted(x))
+	}
+	settings := team.Policy.Settings
+	settings.Retention = 3600
+	count(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(team.Policy, 0, format.Edits{Settings: &settings})})
+	seal := format.Structure{Op: format.OpSeal, SealedAt: 1}
+	present := count(seal).Header.Base()
+	s.Base = 0
+	for range 4 {
+		count(seal)
+	}
+	horizonOnceOld := func(size uint64) uint64 {
+		s.Vote(ledger.AgeVote{Old: size, Date: 900})
+		nothing := func() error { return nil }
+		if err := s.Checkpoint(nothing); err != nil {
+			t.Fatal(err)
+		}
+		return fx.Must(s.FindHorizon(time.Now(), nothing)).Horizon
+	}
+	old := s.Size()
+	s.Base = ledger.OwnBase
+	raised := count(seal).Size()
+	if horizon := horizonOnceOld(old); horizon != present {
+		t.Errorf("the horizon is %d, and reads were answered at %d until less than a period ago", horizon, present)
+	}
+	if horizon := horizonOnceOld(raised); horizon != old {
+		t.Errorf("a period after the base has risen, the horizon is %d and not %d", horizon, old)
+	}
+}

@@ -22,13 +22,26 @@ const maxAttestationWeight = 16
 // FindHorizon returns the latest horizon that the structures on disk prove at a
 // time. The limits are zero if that is no later than the present one. Whatever
 // dates they bear, it looks only at epochs that a majority of the nodes find old.
+//
+// A state's period begins when it is last given out as the present. Reads and seals make epochs
+// and leave the base where it is, so the horizon does not pass the base of the last old epoch.
 func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
 	horizon, policy := l.Horizon(), l.Tip().State.Policy
 	old, _ := l.AgreedAge()
+	if old <= horizon {
+		return Limits{}, nil
+	}
+	last, err := l.Header(old - 1)
+	if errors.Is(err, ErrLost) {
+		return Limits{}, nil // a later epoch will do
+	} else if err != nil {
+		return Limits{}, err
+	}
+	ceiling := last.Base()
 	var marks []*format.Structure
 	best := map[format.UserID]*format.Structure{}
 	// No view is later than its epoch, so earlier epochs cannot do better.
-	err := l.eachCountedBackward(Span{horizon + 1, old}, pace, func(counted []format.Counted) (least uint64) {
+	err = l.eachCountedBackward(Span{horizon + 1, old}, pace, func(counted []format.Counted) (least uint64) {
 		for i := range counted {
 			s := &counted[i].Structure
 			if s.AcceptedSize() <= horizon || Weight(s) > maxAttestationWeight || !policy.AttestsAge(s, now) {
@@ -37,9 +50,16 @@ func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
 			if user := policy.Devices[s.Device].User; best[user] == nil || best[user].AcceptedSize() < s.AcceptedSize() {
 				best[user] = s
 			}
-			if enough := chooseMarks(policy, best, now); enough != nil && enough[len(enough)-1].AcceptedSize() > horizon {
-				marks, horizon = enough, enough[len(enough)-1].AcceptedSize()
+			enough := chooseMarks(policy, best, now)
+			if enough == nil {
+				continue
 			}
+			if reached := min(enough[len(enough)-1].AcceptedSize(), ceiling); reached > horizon {
+				marks, horizon = enough, reached
+			}
+		}
+		if horizon >= ceiling {
+			return old
 		}
 		return horizon + 1
 	})
