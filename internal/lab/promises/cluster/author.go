@@ -83,12 +83,12 @@ func (a *author) furnish() {
 	a.edit(a.name, func(e editor) {
 		e.write("last", e.newText(), false) // so that no quota refuses it later
 		for _, dir := range areaDirs[:2] {
-			e.apply("mkdir "+dir, client.Mkdir(a.at(dir), client.Attr{}))
+			e.create("mkdir "+dir, client.Mkdir(a.at(dir), client.Attr{}))
 			for _, file := range areaFiles[:2] {
 				e.write(path.Join(dir, file), e.newText(), false)
 			}
 		}
-		e.apply("link a/x b/z", client.Link(a.at("a/x"), a.at("b/z")))
+		e.create("link a/x b/z", client.Link(a.at("a/x"), a.at("b/z")))
 	})
 }
 
@@ -130,7 +130,7 @@ func (e editor) step() {
 	case n < 6:
 		e.apply("rename "+file+" "+other, client.Rename(e.at(file), e.at(other)))
 	case n < 7:
-		e.apply("link "+file+" "+other, client.Link(e.at(file), e.at(other)))
+		e.create("link "+file+" "+other, client.Link(e.at(file), e.at(other)))
 	case n < 9:
 		e.write(file, e.newText(), false)
 		e.apply("remove "+file, client.Unlink(e.at(file)))
@@ -157,7 +157,7 @@ func (e editor) moveAside(dir, other string) {
 	aside := "aside-" + e.newText()
 	e.apply("rename "+dir+" "+aside, client.Rename(e.at(dir), e.at(aside)))
 	if other == "" || other == dir {
-		e.apply("mkdir "+dir, client.Mkdir(e.at(dir), client.Attr{}))
+		e.create("mkdir "+dir, client.Mkdir(e.at(dir), client.Attr{}))
 	} else {
 		e.apply("rename "+other+" "+dir, client.Rename(e.at(other), e.at(dir)))
 	}
@@ -189,16 +189,6 @@ func textOf(data []byte) string {
 	return string(data)
 }
 
-// underQuota ends the description of each call that a quota may refuse.
-const underQuota = " under a quota"
-
-func (e editor) describe(what string) string {
-	if e.setting == crampedArea {
-		return what + underQuota
-	}
-	return what
-}
-
 // copyThenRemove often gives up waiting for the copy. It removes the original only once it has read the copy.
 func (e editor) copyThenRemove(from, to string) {
 	text := e.read(from)
@@ -211,16 +201,22 @@ func (e editor) copyThenRemove(from, to string) {
 	}
 }
 
+// create is apply for a change that adds a name, and no bytes.
+func (e editor) create(what string, change client.Change) {
+	e.apply(what+e.overQuota(func(usage) client.Usage { return client.Usage{Files: 1} }), change)
+}
+
 func (e editor) apply(what string, change client.Change) {
-	e.session.call(Op{Kind: Call, What: e.describe(what)}, func(ctx context.Context, _ *Op) error {
+	e.session.call(Op{Kind: Call, What: what}, func(ctx context.Context, _ *Op) error {
 		_, err := e.session.client.Apply(ctx, change)
 		return err
 	})
 }
 
 func (e editor) write(name, text string, impatient bool) {
+	what := "write " + name + " " + text + e.overQuota(func(u usage) client.Usage { return u.growthBy(e.at(name), bytesOf(text)) })
 	began := time.Now()
-	op := e.session.call(Op{Kind: Call, What: e.describe("write " + name + " " + text), Impatient: impatient}, func(ctx context.Context, _ *Op) error {
+	op := e.session.call(Op{Kind: Call, What: what, Impatient: impatient}, func(ctx context.Context, _ *Op) error {
 		if impatient {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, between(e.rng, 0, 2*ms))

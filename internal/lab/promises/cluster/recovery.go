@@ -302,7 +302,10 @@ func (r *round) restoreDamagedCopy(b backup) {
 func judgeRound(r *report, h *history) {
 	for _, op := range slices.Concat(h.byKind[Call], h.byKind[Update]) {
 		refused := op.Outcome == NotFound || op.Outcome == Exists || strings.Contains(op.Error, "not empty")
-		refused = refused || strings.HasSuffix(op.What, underQuota) && strings.Contains(op.Error, "quota exceeded")
+		if strings.HasSuffix(op.What, overQuota) {
+			r.judge(rulePolicy, op.Outcome != OK, "a quota lets this pass: %v", op)
+			refused = refused || strings.Contains(op.Error, "quota exceeded")
+		}
 		r.judge(ruleNoFailure, h.isAnswer(op) || op.Kind == Call && refused, "%v", op)
 	}
 	judgeDemands(r, h)

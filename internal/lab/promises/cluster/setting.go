@@ -19,9 +19,6 @@ const (
 	settings
 )
 
-// crampedFiles is one more than furnish makes.
-const crampedFiles = "9"
-
 // setUp makes the author's directory, and gives it its policy.
 func (a *author) setUp() {
 	check(a.admin("mkdir", a.area).err())
@@ -29,7 +26,7 @@ func (a *author) setUp() {
 	case scratchArea:
 		check(a.admin("rule", "set", a.area, "--writers", "everyone", "--scratch").err())
 	case crampedArea:
-		check(a.admin("quota", "set", "--files", crampedFiles, "--bytes", fmt.Sprint(3*largeText), a.area).err())
+		check(a.admin("quota", "set", "--files", fmt.Sprint(crampedFiles), "--bytes", fmt.Sprint(crampedBytes), a.area).err())
 	case jobArea:
 		check(a.admin("rule", "set", a.area, "--readers", "everyone").err())
 		a.oldToken = a.newToken()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -115,7 +116,7 @@ func (c *conductor) killWorker(w *worker, length time.Duration, restore bool) {
 		home := w.job.Devices[0].Home
 		c.say("restore the home of %s from a backup", w.name)
 		mustRun("sh", "-c", fmt.Sprintf("mv %[1]q %[1]q.next && cp -a %[1]q.backup %[1]q && rm -r %[1]q.backup && mv %[1]q.next %[1]q.backup", home))
-		if c.profile.maxNodes > 0 { // all the nodes that the backup knows may be gone
+		if c.profile.maxNodes > 0 || slices.Contains(c.profile.scenarios, "move") { // all the nodes that the backup knows may be gone, or have moved
 			c.demand(ruleAdmin, "a new invitation", client.Accept(home, strings.TrimSpace(c.admin("invite").out)))
 		}
 	}
