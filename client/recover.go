@@ -34,6 +34,8 @@ type Recovery struct {
 	Forgotten bool
 	// Unacknowledged counts updates whose outcome was never known, and is not now.
 	Unacknowledged int
+	// Unpurged has the present files that hold contents whose purge [RepeatLostPurges] has therefore not repeated.
+	Unpurged []string
 }
 
 // Recover ends an alarm, or a stop at lost history, if the root keys have since signed a head to go on
@@ -163,15 +165,14 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if r.Forgotten, err = c.listCutOff(ctx, next.device, amendments); err != nil {
 		return nil, err
 	}
-	purged := c.device.KnownPolicy().Purged
+	undone := lostPurges(c.device.KnownPolicy(), policy)
 	d, err := c.device.Succeed(ctx, next.device, r.Evidence)
 	if err != nil {
 		return nil, err
 	}
 	c.replaceDevice(d)
 	c.keys.home.SetComparisons(nil) // they are of another generation, and only for show
-	// None is repeated unasked, since a thief's purge or a mistaken one may be the very reason for a restore.
-	if undone := slices.DeleteFunc(slices.Clone(purged), policy.IsPurged); len(undone) > 0 {
+	if len(undone) > 0 { // whoever resumed has dropped them, or did not know of them
 		c.log.Warn(`purges were cut off; if those were meant, an administrator must run "forkguard purge PATH" again`, "versions", len(undone))
 	}
 	return r, nil

@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
 // A Head names one history.
@@ -106,6 +107,9 @@ func (r *Root) onServersHistory(ctx context.Context, trusted Head, progress func
 	}
 	if on != c {
 		defer on.device.Close(ctx)
+		on.bulk = blockrpc.NewClient(on.endpoint, on.nodes) // a purge reads the indexes of large files
+		on.bulk.Pool().OnTransfer = c.activity.NoteApparent
+		defer on.bulk.Close()
 	}
 	auditor := &Auditor{on.device, on.device.AuditRest(c.device)}
 	audited, err := auditor.advancePastGaps(ctx, progress)
@@ -157,8 +161,9 @@ func (r *Root) mayStay(d *format.Device) bool {
 // did there, it fails with [ErrInvalid]. It replaces every zone's key,
 // since nobody can say who got the old ones on the other side.
 //
-// It fails with [ErrUnaudited] if the audit had to start at a horizon that may be forged, and
-// with [ErrLostRule] if a directory would cease to be private or protected.
+// It fails with [ErrUnaudited] if the audit had to start at a horizon that may be forged,
+// with [ErrLostRule] if a directory would cease to be private or protected, and
+// with [ErrLostPurge] if a purge would be undone.
 func (c *Client) Resume(ctx context.Context, head Head, progress func()) (*Recovery, error) {
 	return c.root().Resume(ctx, Resumption{Head: head, AcceptLostRules: acceptsLostRules(ctx)}, progress)
 }
@@ -200,6 +205,7 @@ type Resumption struct {
 	Head            Head
 	AcceptUnaudited bool // see [Client.ResumeUnaudited]
 	AcceptLostRules bool // see [AcceptLostRules]
+	LostPurges      PurgeChoice
 }
 
 // Resume is [Client.Resume]. If the root keys are elsewhere, it takes rights away at once, and
@@ -231,9 +237,17 @@ func (r *Root) Resume(ctx context.Context, choice Resumption, progress func()) (
 				return err
 			}
 		}
-		err = r.startGeneration(ctx, on, choice.Head, auditor, progress)
-		if err == nil && on != c {
-			recovery, err = c.succeed(ctx, on)
+		var unpurged []string
+		if on != c && choice.LostPurges == RepeatLostPurges {
+			if unpurged, err = on.holdersOf(ctx, lostPurges(c.device.KnownPolicy(), on.device.KnownPolicy())); err != nil {
+				return err
+			}
+		}
+		if err := r.startGeneration(ctx, on, choice.Head, auditor, progress); err != nil || on == c {
+			return err
+		}
+		if recovery, err = c.succeed(ctx, on); err == nil {
+			recovery.Unpurged = unpurged
 		}
 		return err
 	})
@@ -258,6 +272,10 @@ func (r *Root) isPrepared(p *state.Policy, head Head) bool {
 // It always ends with a new amendment, whose place pins the history that the generation's charter then names.
 func (r *Root) prepareGeneration(ctx context.Context, on *Client, choice Resumption) error {
 	c := r.client
+	purges := lostPurges(c.device.KnownPolicy(), on.device.KnownPolicy())
+	if len(purges) > 0 && choice.LostPurges == RefuseLostPurges {
+		return ErrLostPurge
+	}
 	if on.device.KnownPolicy().Charter == nil && c.device.Charter() == nil && isFile(r.keys.First.File) {
 		return errUnknownCharter
 	}
@@ -283,7 +301,10 @@ func (r *Root) prepareGeneration(ctx context.Context, on *Client, choice Resumpt
 	if err != nil {
 		return err
 	}
-	return r.firstCharter(ctx, on)
+	if err := r.firstCharter(ctx, on); err != nil || len(purges) == 0 || choice.LostPurges != RepeatLostPurges {
+		return err
+	}
+	return on.repeatPurges(ctx, purges)
 }
 
 // One key does not say which others stood beside it, and new keys would shut out every device that knows the true ones.

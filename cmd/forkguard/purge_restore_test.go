@@ -1,10 +1,7 @@
 package main
 
 import (
-	"strings"
 	"testing"
-
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 const purgeAndRestore = `forkguard dev up c --nodes 1; echo secret | bob put - /leak
@@ -13,18 +10,30 @@ const purgeAndRestore = `forkguard dev up c --nodes 1; echo secret | bob put - /
 func TestAResumeSaysThatAPurgeMustBeRepeated(t *testing.T) {
 	s := newShell(t)
 	s.ok(purgeAndRestore)
-	s.exits(0, "alice resume $(alice resume)", "Recovered", "forkguard purge PATH")
+	s.exits(0, "alice resume --drop-purges $(alice resume)", "Recovered", "forkguard purge PATH")
+	s.prints("alice cat --at kept /leak", "secret\n")
 	s.exits(1, "alice purge --yes /leak; alice cat --at kept /leak", "has purged")
 }
 
 func TestARestoreFromABackupUndoesNoPurge(t *testing.T) {
-	openbug.Expect(t)
 	s := newShell(t)
 	s.ok(purgeAndRestore)
-	s.ok("alice resume $(alice resume)")
-	if strings.Contains(s.ok("alice cat --at kept /leak || true"), "secret") {
-		openbug.Shown(t, "the purged version can be read again")
+	s.exits(1, "alice resume $(alice resume)", "--repeat-purges", "--drop-purges")
+	s.exits(4, "alice cat --at kept /leak")
+	s.ok("alice resume --repeat-purges $(alice resume); bob recover")
+	for _, user := range []string{"alice", "bob", "carol"} {
+		s.exits(1, user+" cat --at kept /leak", "has purged")
 	}
+}
+
+func TestRepeatingAPurgeSparesAndNamesAPresentFile(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --nodes 1; echo secret | bob put - /leak; head -c 3M /dev/urandom | bob put - /large; alice snapshot add kept
+		echo another | bob put - /leak;` + backUp + "bob rm /leak; alice purge --yes /leak;" + restore)
+	s.exits(1, "alice resume --repeat-purges $(alice resume)", "Recovered", "remove and purge /leak")
+	s.exits(1, "alice cat --at kept /leak", "has purged")
+	s.prints("alice cat /leak", "another\n")
+	s.ok("alice rm /leak; alice purge --yes /leak")
 }
 
 func TestCommandsGoOnPastAHiddenSymlink(t *testing.T) {

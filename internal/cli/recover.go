@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,7 @@ func (a *app) alone(cmd *cobra.Command, do job) error {
 func newResume(a *app) *cobra.Command {
 	var choice client.Resumption
 	var keys rootFlags
+	var repeatPurges, dropPurges bool
 	cmd := &cobra.Command{
 		Use:   "resume [HEAD]",
 		Short: "Choose the history to go on from after an alarm (administrators)",
@@ -53,7 +55,12 @@ It refuses if a private or protected directory has lost its rule, and holds file
 or is gone, since only an empty one can get such a rule. So it does if a directory
 that holds files would be scratch again. With --accept-lost-rules it goes on, and
 leaves those that hold files with no writers. Set their rules again before anybody
-recovers.`,
+recovers.
+
+It refuses if that history lacks a purge that this device knows of. Give
+--repeat-purges to erase those contents again, for good, or --drop-purges if the
+purge was a mistake or a thief's. A present file that holds such contents is spared
+and named, and the exit code is 1: remove it, and purge it again.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.recovering = true
@@ -65,10 +72,18 @@ recovers.`,
 			if err != nil {
 				return usageError{err}
 			}
+			if repeatPurges {
+				choice.LostPurges = client.RepeatLostPurges
+			} else if dropPurges {
+				choice.LostPurges = client.DropLostPurges
+			}
 			return a.aloneWithRoot(cmd, &keys, func(ctx context.Context, c *client.Client, root *client.Root) error {
 				r, err := root.Resume(ctx, choice, a.dog.feed)
 				if errors.Is(err, client.ErrLostRule) {
 					return fmt.Errorf("%w. To go on and set such rules again yourself, give --accept-lost-rules", err)
+				}
+				if errors.Is(err, client.ErrLostPurge) {
+					return fmt.Errorf("%w. To erase them again for good, give --repeat-purges. If the purge was a mistake or a thief's, give --drop-purges", err)
 				}
 				if errors.Is(err, client.ErrUnaudited) {
 					return fmt.Errorf("%w. If you trust these files for another reason, give --accept-unaudited", err)
@@ -78,7 +93,10 @@ recovers.`,
 				}
 				a.say("Signed. Tell everyone who has an alarm to run 'forkguard recover'.")
 				a.warnOfNoSpareRootKey(ctx, c)
-				return a.reportRecovery(c, r, true)
+				if err := a.reportRecovery(c, r, true); err != nil || r == nil || len(r.Unpurged) == 0 {
+					return err
+				}
+				return fmt.Errorf("purged contents are present files on this history, and can be read: remove and purge %s", printable(strings.Join(r.Unpurged, ", ")))
 			})
 		},
 	}
@@ -86,6 +104,9 @@ recovers.`,
 	// For the gains of these two, and why they are off, see Client.ResumeUnaudited and client.AcceptLostRules.
 	cmd.Flags().BoolVar(&choice.AcceptUnaudited, "accept-unaudited", false, "go on from a history whose expired or lost part may be forged")
 	cmd.Flags().BoolVar(&choice.AcceptLostRules, "accept-lost-rules", false, "go on although a directory is no longer private or protected, or is scratch again")
+	cmd.Flags().BoolVar(&repeatPurges, "repeat-purges", false, "erase again what was purged on the history that is left")
+	cmd.Flags().BoolVar(&dropPurges, "drop-purges", false, "go on although what was purged can be read again")
+	cmd.MarkFlagsMutuallyExclusive("repeat-purges", "drop-purges")
 	return cmd
 }
 

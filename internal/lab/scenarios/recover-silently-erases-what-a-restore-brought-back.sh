@@ -8,7 +8,7 @@ as carol put $T/thesis /thesis && as alice snapshot add nightly >/dev/null && as
 node backup
 as bob purge --yes /thesis >/dev/null 2>&1 && as alice ls / || exit 2
 "$FG" dev down $C >/dev/null 2>&1; rm -r $C/nodes/0/data; node restore
-"$FG" dev up $C >/dev/null 2>&1 && head=$(as alice resume 2>$T/said) && as alice resume $head 2>>$T/said || exit 2
+"$FG" dev up $C >/dev/null 2>&1 && head=$(as alice resume 2>$T/said) && as alice resume --drop-purges $head 2>>$T/said || exit 2
 cat $T/said
 [ -n "$CONTROL" ] || as bob recover
 as alice cat --at nightly /thesis | cmp - $T/thesis && exit 0

@@ -10,6 +10,7 @@ cp -a $C/users/alice $C/users/copy
 [ -n "$CONTROL" ] || as copy purge --yes /release >/dev/null || exit 2
 as alice ls / || exit 2
 "$FG" dev down $C >/dev/null 2>&1; rm -r $C/nodes/0/data; node restore
-"$FG" dev up $C >/dev/null 2>&1 && as alice resume $(as alice resume 2>/dev/null) || exit 2
+"$FG" dev up $C >/dev/null 2>&1 && head=$(as alice resume 2>/dev/null) || exit 2
+as alice resume $head || as alice resume --drop-purges $head || exit 2
 [ "$(as carol cat --at v1 /release)" = precious ] && exit 0
 echo "BUG: the backup had the file, and resume has erased it"; exit 1

@@ -10,7 +10,7 @@ echo work | as bob put - /notes || exit 2
 if [ -z "$CONTROL" ]; then
   "$FG" dev down $C >/dev/null 2>&1; rm -r $C/nodes/0/data
   node restore
-  "$FG" dev up $C >/dev/null 2>&1 && as alice resume $(as alice resume 2>/dev/null) >/dev/null 2>&1 || exit 2
+  "$FG" dev up $C >/dev/null 2>&1 && as alice resume --drop-purges $(as alice resume 2>/dev/null) >/dev/null 2>&1 || exit 2
 fi
 as alice recover --save-again
 as alice purge --yes /prod.env
