@@ -1,6 +1,6 @@
 # `--save-again` left a name empty that both histories had filled
 
-Date: 2027-01-09. Status: open for a rename under a full quota, if its successor is refused unforeseeably.
+Date: 2027-01-09. Status: fixed. The forecast below has been replaced by [one update](../a-rename-and-its-refill-as-one-update.md).
 
 **Found by** the recorder's profile `recovery`, with quotas and directories that change places. An independent test of recovery met it too.
 
@@ -19,7 +19,7 @@ Now a forecast adds up what each change would use and free, from the rename to t
 So are later changes to its paths, which would otherwise go beside the old file, so that a run with room could not finish the sequence. Our first version still made a removal that came before such a rename, and the copy that was put back then blocked the rename for good.
 With quotas, that costs a read for each such rename. A small successor now also waits if a large save before it does not fit.
 
-**Still open** where no forecast shows the refusal: a rule, a colleague's save, or a `.cut-off` copy that takes the room (`TestSavingAgainPutsBackARenamedFileUnderAFullQuota`). The old file is safe under its new name.
+**It stayed open** where no forecast showed the refusal: a rule, a colleague's save, or a `.cut-off` copy that takes the room (`TestSavingAgainPutsBackARenamedFileUnderAFullQuota`). The old file is safe under its new name.
 We weighed moving it back, and did not build that. In a rotation it empties the next name instead, and a run with room would have to move the file away again, after others may have used it.
 
 We also weighed holding each removal back until the step that fills its name. A kill between that update and the note of it would let the next run remove the new version.

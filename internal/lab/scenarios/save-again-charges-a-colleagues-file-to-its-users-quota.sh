@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Open bug: expected to fail.
 # Bob renames his file, writes to one of Alice's, which his quota does not count, and saves his own anew. A restore cuts
 # that off. It all fitted, so "recover --save-again" must repeat it. CONTROL=1: the quota is twice as large.
 . "$(dirname "$0")/restored.bash"

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Open bug: expected to fail.
 # Bob moves a directory aside, and moves its successor in from outside the quota. A restore cuts that off, and the quota
 # then has no room for both. "recover --save-again" must not leave the name empty. CONTROL=1: the quota is twice as large.
 . "$(dirname "$0")/restored.bash"

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Open bug: expected to fail.
 # Bob moves a directory that fills 60% of a quota out to an archive, and starts it anew. A restore cuts that off. The quota
 # is never more than 60% full, so "recover --save-again" must repeat it. CONTROL=1: the quota is twice as large.
 . "$(dirname "$0")/restored.bash"
