@@ -17,7 +17,7 @@ import (
 var (
 	errNoRoomToRefill = because(ErrOverQuota, "a quota has no room for what is to take its place")
 	errNoRoomForSpan  = because(ErrOverQuota, "a quota may have no room for all that is saved before its name is filled again")
-	errSpanTooLong    = errors.New("too many changes for one update")
+	errNotOneUpdate   = errors.New("the changes cannot be one update")
 )
 
 // findSpans sets untilRefilled for each change.
@@ -90,7 +90,7 @@ func (r *resaver) resaveSpan(ctx context.Context, list []CutOff, earlier map[cha
 			return results, nil
 		}
 	}
-	if err == errSpanTooLong {
+	if err == errNotOneUpdate {
 		err = r.checkRoomForAll(ctx, span, quotas)
 	}
 	if ctx.Err() != nil || endsRepeating(err) {
@@ -137,8 +137,8 @@ func (r *resaver) resaveAtOnce(ctx context.Context, span []CutOff, earlier map[c
 			return nil, err
 		case errors.Is(err, ErrOverQuota):
 			return nil, errNoRoomToRefill
-		case errors.Is(err, ErrTooLarge):
-			return nil, errSpanTooLong
+		case errors.Is(err, ErrTooLarge), errors.Is(err, ErrCrossZone): // as when only some are in a protected directory
+			return nil, errNotOneUpdate
 		case !errors.Is(err, ErrConflict) && !errors.Is(err, ErrExist):
 			r.refused[t.causes[refusal.Change]] = err
 		}
@@ -169,7 +169,7 @@ func (l *stepList) add(s step) error {
 // stage returns no results if the span's first change needs no company, since it clears nothing.
 func (r *resaver) stage(ctx context.Context, span []CutOff, earlier map[changeKey]step) (*trial, error) {
 	if len(span) > MaxChanges {
-		return nil, errSpanTooLong
+		return nil, errNotOneUpdate
 	}
 	t := &trial{resaver: r.clone(), stage: newStage(r.Client)}
 	t.resaver.tree, t.resaver.steps, t.resaver.staged = t.stage, &t.log, reserve{}
@@ -180,7 +180,7 @@ func (r *resaver) stage(ctx context.Context, span []CutOff, earlier map[changeKe
 		case err != nil:
 			return nil, err
 		case t.stage.isFull:
-			return nil, errSpanTooLong
+			return nil, errNotOneUpdate
 		case i == 0 && (res.left != nil || len(t.stage.changes) == 0):
 			return new(trial), nil
 		}
@@ -275,7 +275,7 @@ func (r *resaver) takeOver(t *trial, first format.Stamp) {
 	}
 }
 
-// checkRoomForAll is for a span that is too long for one update. It counts on nothing being
+// checkRoomForAll is for a span that cannot be one update. It counts on nothing being
 // freed, and demands room for all that is saved and for a copy of all that is renamed.
 func (r *resaver) checkRoomForAll(ctx context.Context, span []CutOff, quotas []Quota) error {
 	need := reserve{}

@@ -26,7 +26,7 @@ So a span's steps are logged as one record, with a witness: a version that the u
 
 **Only under a quota.** Without one the copy always has room. A span is then no safer as one update, and a refusal would cost a second upload.
 
-**A span of over 4,096 changes** fits no update. It goes one by one, and only if there is room for all that it saves and a copy of all that it renames. That refuses some that would fit.
+**A span of over 4,096 changes** fits no update. Nor does one that is only partly in a protected directory, which our first version missed, and a random history showed. Such a span goes one by one, and only if there is room for all that it saves and a copy of all that it renames. That refuses some that would fit.
 A colleague who fills the quota meanwhile can still stop it halfway. The old entry is then whole under its new name, the rest stays in the list, and the command fails.
 
 **Tests.** `TestAQuotaWithRoomChangesNothingInRandomHistories` plays each history with and without a quota, and so holds the stage against the real tree.
