@@ -1,6 +1,6 @@
 # A purge left refused saves, and was undone by a restore
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed. For expired versions, `purge` now [waits for sweeps](../sweeps-that-a-purge-waits-for.md).
 
 **Found by** a reading of the manual, which listed both as limits. The history shows a refused update whole, with the key of its contents, so every reader could decrypt those until a sweep, or with `retention forever` for good. And after a restore from an older backup, a purged version was readable again.
 
