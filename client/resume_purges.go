@@ -49,7 +49,7 @@ func (c *Client) repeatPurges(ctx context.Context, roots []format.Hash) error {
 			plan.Versions = append(plan.Versions, PurgedVersion{root: root})
 		}
 	}
-	return c.Purge(ctx, plan)
+	return c.purge(ctx, plan, c.checkPlan) // it names every version, so there is no sweep to wait for
 }
 
 // holdersOf returns the paths of the present files that hold any of some versions.
