@@ -172,7 +172,7 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	}
 	c.replaceDevice(d)
 	c.keys.home.SetComparisons(nil) // they are of another generation, and only for show
-	if len(undone) > 0 { // whoever resumed has dropped them, or did not know of them
+	if len(undone) > 0 {            // whoever resumed has dropped them, or did not know of them
 		c.log.Warn(`purges were cut off; if those were meant, an administrator must run "forkguard purge PATH" again`, "versions", len(undone))
 	}
 	return r, nil

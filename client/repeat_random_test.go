@@ -13,6 +13,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var (
@@ -336,6 +337,7 @@ func withSpans(r *rand.Rand, steps []string) []string {
 }
 
 func TestSavingAgainLosesNothingInRandomHistoriesUnderAQuota(t *testing.T) {
+	skip.Slow(t)
 	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
 		h := randomSplit(r)
 		h.cut = withSpans(r, h.cut)
@@ -348,6 +350,7 @@ func TestSavingAgainLosesNothingInRandomHistoriesUnderAQuota(t *testing.T) {
 
 // Under any quota spans are staged, so this holds the stage against the real tree.
 func TestAQuotaWithRoomChangesNothingInRandomHistories(t *testing.T) {
+	skip.Slow(t)
 	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
 		random := randomSplit(r)
 		cut := withSpans(r, random.cut)

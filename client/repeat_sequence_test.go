@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestSavingAgainGivesARewriteItsName(t *testing.T) {
@@ -157,6 +158,7 @@ func TestSavingAgainGoesOnWhereverASpanWasStopped(t *testing.T) {
 }
 
 func TestSavingAgainDemandsRoomForASpanThatFitsNoUpdate(t *testing.T) {
+	skip.Slow(t)
 	th := newTheft(t)
 	th.alice.perform("mkdir site; write site/f old")
 	const files = client.MaxChanges/2 + 1 // each takes two changes
