@@ -28,7 +28,7 @@ func (l *Ledger) Backfill(from Fetch, fetched func()) error {
 			return err
 		}
 	}
-	for _, s := range l.wanted.Load().epochs {
+	for _, s := range l.whatIsWanted().epochs {
 		if err := f.fetchEpochs(s); err != nil {
 			return err
 		}
@@ -40,7 +40,7 @@ func (l *Ledger) Backfill(from Fetch, fetched func()) error {
 	if err := cmp.Or(f.replayAll(), f.forgetExpired()); err != nil {
 		return err
 	}
-	l.sought.Store(!f.unanswered && (l.Sought() || l.Lack().IsZero() || f.stillRetains(bases)))
+	l.setSought(!f.unanswered && (l.Sought() || l.Lack().IsZero() || f.stillRetains(bases)))
 	return nil
 }
 
@@ -56,7 +56,7 @@ func (f *fetcher) stillRetains(bases []uint64) bool {
 
 // Wants reports whether Backfill has anything to do.
 func (l *Ledger) Wants() bool {
-	w := l.wanted.Load()
+	w := l.whatIsWanted()
 	return len(w.epochs)+len(w.unreplayed) > 0
 }
 
@@ -70,7 +70,7 @@ func (f *fetcher) fetchOldState(size uint64) error {
 		return err
 	}
 	return f.fetchState(head, &header, func(b *batch, vector format.Vector) error {
-		w := *f.wanted.Load()
+		w := *f.whatIsWanted()
 		before, _ := w.unreplayed.from(size)
 		if err := f.indexStored(b, Span{before.From, size}, vector); err != nil {
 			return err
@@ -112,7 +112,7 @@ func (f *fetcher) fetchEpochs(s Span) error {
 		horizon := f.savedWarmFrom()
 		r, err := f.fetchRun(s, head, horizon)
 		if err == nil {
-			err = f.store(r, horizon)
+			err = f.storeRun(r, horizon)
 		}
 		if err != nil {
 			return err
@@ -122,7 +122,7 @@ func (f *fetcher) fetchEpochs(s Span) error {
 	return nil
 }
 
-func (f *fetcher) store(r *run, horizon uint64) error {
+func (f *fetcher) storeRun(r *run, horizon uint64) error {
 	if err := f.Pace.wait(); err != nil {
 		return err
 	}
@@ -154,9 +154,9 @@ func (f *fetcher) store(r *run, horizon uint64) error {
 		stored = append(stored, Span{r.From, min(r.To, horizon)})
 	}
 	if len(r.epochs) > 0 { // what was called lost may follow from these
-		f.sought.Store(false)
+		f.setSought(false)
 	}
-	w := *f.wanted.Load()
+	w := *f.whatIsWanted()
 	for _, s := range stored {
 		w.epochs = w.epochs.without(s)
 	}
@@ -176,7 +176,7 @@ func (l *Ledger) vectorFrom(size uint64) (uint64, format.Vector, error) {
 // That is so if the horizon has risen since they were fetched.
 func (f *fetcher) replayToBases() error {
 	for _, size := range f.Lack().Bases {
-		s, _ := f.wanted.Load().unreplayed.from(size)
+		s, _ := f.whatIsWanted().unreplayed.from(size)
 		stored, err := f.canReplay(Span{s.From, size})
 		if err == nil && stored {
 			err = f.replay(Span{s.From, size}, s.To)
@@ -191,7 +191,7 @@ func (f *fetcher) replayToBases() error {
 // canReplay reports whether the ledger has all of a span that may have expired, and the checkpoint before it.
 func (l *Ledger) canReplay(s Span) (bool, error) {
 	checkpoint, err := l.checkpointFrom(s.From)
-	if err != nil || checkpoint != s.From || l.wanted.Load().epochs.overlap(s) {
+	if err != nil || checkpoint != s.From || l.whatIsWanted().epochs.overlap(s) {
 		return false, err
 	}
 	for number := s.From; number < s.To; number++ {
@@ -209,7 +209,7 @@ func (l *Ledger) canReplay(s Span) (bool, error) {
 func (f *fetcher) replayAll() error {
 	for at := uint64(0); ; {
 		horizon := f.savedWarmFrom()
-		w := f.wanted.Load()
+		w := f.whatIsWanted()
 		s, found := w.unreplayed.from(max(at, horizon))
 		if !found {
 			return nil
@@ -346,7 +346,7 @@ func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next 
 		}
 		past.dirUsages.update(changed)
 	}
-	w := *f.wanted.Load()
+	w := *f.whatIsWanted()
 	w.unreplayed = w.unreplayed.without(Span{from.Size(), to.Size()})
 	return f.commitWanted(b, w)
 }
@@ -357,7 +357,7 @@ func (f *fetcher) forgetExpired() error {
 	defer f.reshaping.Unlock()
 	horizon := f.savedWarmFrom()
 	bases := f.Lack().Bases
-	w := *f.wanted.Load()
+	w := *f.whatIsWanted()
 	w.unreplayed = slices.DeleteFunc(slices.Clone(w.unreplayed), func(s Span) bool {
 		return s.To <= horizon && !slices.ContainsFunc(bases, Spans{s}.passThrough)
 	})

@@ -18,19 +18,26 @@ func (b *batch) moveBookmark(from, to uint64) {
 	b.Set(key(keyMeta, to), nil, nil)
 }
 
-// loadBookmark fails if checkpoints are missing. Earlier versions wrote no
+// loadBookmark is called before the first checkpoint. It fails if earlier ones are missing.
+func (l *Ledger) loadBookmark() (err error) {
+	l.bookmark, err = l.readBookmark()
+	return err
+}
+
+// readBookmark fails if checkpoints are missing. Earlier versions wrote no
 // bookmark and moved none, so there may be none, or an old one.
-func (l *Ledger) loadBookmark() error {
-	return scan(l.db, key(keyMeta), func(size, _ []byte) error {
+func (l *Ledger) readBookmark() (bookmark uint64, err error) {
+	err = scan(l.db, key(keyMeta), func(size, _ []byte) error {
 		switch {
 		case len(size) == 0: // meta itself
 		case len(size) != 8:
 			return errors.New("a malformed bookmark")
-		case l.bookmark != 0:
-			return fmt.Errorf("some of the history after size %d is missing", l.bookmark)
+		case bookmark != 0:
+			return fmt.Errorf("some of the history after size %d is missing", bookmark)
 		default:
-			l.bookmark = lastNumber(size)
+			bookmark = lastNumber(size)
 		}
 		return nil
 	})
+	return bookmark, err
 }

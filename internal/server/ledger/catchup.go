@@ -68,37 +68,46 @@ func (l *Ledger) checkAhead(t *Target) error {
 // Succeed makes a ledger in a new folder that stands where a damaged one stood. If no source can give that
 // state, it is made again from the first warm one, or else from the genesis while nothing has expired.
 func Succeed(o Options, genesis *format.Genesis, t *Target, from Fetch) error {
-	use := func(do func(*fetcher) error) error {
+	use := func(do func(*Ledger) error) error {
 		l, err := Open(o, genesis)
 		if err != nil {
 			return err
 		}
-		return cmp.Or(do(l.newFetcher(from)), l.Close())
+		return cmp.Or(do(l), l.Close())
 	}
 	arrived := false
-	err := use(func(f *fetcher) error {
-		if err := f.fetchSpine(t.Head); err != nil || t.Head.Size == 1 {
-			return err
-		}
-		err := f.leap(t)
-		arrived = err == nil
-		if !errors.Is(err, errNotGiven) {
-			return err
-		}
-		if t.limits.warmFrom() == 1 {
-			return nil
-		}
-		err = f.leap(&Target{Head: f.diskOnly().Head(t.limits.warmFrom()), limits: t.limits, partial: true})
-		if errors.Is(err, errNotGiven) && t.limits.Horizon <= 1 {
-			return nil
-		}
+	err := use(func(l *Ledger) (err error) {
+		arrived, err = l.LeapTowards(t, from)
 		return err
 	})
 	if err != nil || arrived {
 		return err
 	}
-	return use(func(f *fetcher) error { return f.follow(t) })
+	return use(func(l *Ledger) error { return l.FollowTo(t, from) })
 }
+
+// LeapTowards has a new ledger take the state at a target, or else the first warm one. It reports whether it has arrived.
+// If not, the ledger must be opened again for FollowTo.
+func (l *Ledger) LeapTowards(t *Target, from Fetch) (arrived bool, err error) {
+	f := l.newFetcher(from)
+	if err := f.fetchSpine(t.Head); err != nil || t.Head.Size == 1 {
+		return false, err
+	}
+	if err := f.leap(t); !errors.Is(err, errNotGiven) {
+		return err == nil, err
+	}
+	if t.limits.warmFrom() == 1 {
+		return false, nil
+	}
+	err = f.leap(&Target{Head: f.diskOnly().Head(t.limits.warmFrom()), limits: t.limits, partial: true})
+	if errors.Is(err, errNotGiven) && t.limits.Horizon <= 1 {
+		return false, nil
+	}
+	return false, err
+}
+
+// FollowTo replays the rest of the way after LeapTowards.
+func (l *Ledger) FollowTo(t *Target, from Fetch) error { return l.newFetcher(from).follow(t) }
 
 func (f *fetcher) checkpoint() error { return f.Checkpoint(f.Pace.wait) }
 
@@ -274,15 +283,10 @@ func (f *fetcher) follow(t *Target) error {
 // append makes the next epoch of another ledger this one's tip.
 func (l *Ledger) append(e *Epoch) error {
 	if err := l.applyAgain(l.Tip(), e); err != nil {
-		return l.failure.set(err)
+		return l.fail(err)
 	}
 	e.TreeBytes, e.Unflushed = l.treeBytes(), l.unflushedBytes()
-	l.mu.Lock()
-	l.publish(e)
-	l.partial = true
-	oldest := l.inMemory(l.firstFull).version
-	l.mu.Unlock()
-	l.tries.Reclaim(oldest)
+	l.tries.Reclaim(l.publishFollowed(e))
 	return nil
 }
 
@@ -292,13 +296,7 @@ func (f *fetcher) saveFollowed() error {
 	if err := f.checkpoint(); err != nil {
 		return err
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	tip := f.tip()
-	f.recent = []*Epoch{tip}
-	f.firstFull = tip.Header.Number
-	f.weight = tip.weight
-	clear(f.epochByStamp)
+	f.keepOnlyTip()
 	return nil
 }
 
@@ -320,9 +318,9 @@ func (f *fetcher) leap(t *Target) error {
 			b.put(key(keyAmendment, amendments[i].Number), &amendments[i])
 		}
 		missed := Span{f.Saved(), t.Head.Size}
-		w := f.wanted.Load()
+		w := f.whatIsWanted()
 		b.put(key(keyWanted), &wanted{epochs: w.epochs.plus(missed), unreplayed: w.unreplayed.plus(missed)})
-		return b.commitTarget(t, policy.FS, f.bookmark)
+		return b.commitTarget(t, policy.FS, f.lastBookmark())
 	})
 }
 

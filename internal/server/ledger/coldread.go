@@ -69,7 +69,7 @@ func (l *Ledger) savedBounds() Limits {
 
 // coldAt returns the cold history for reading the state with a size, and whether it holds that.
 func (l *Ledger) coldAt(size uint64) (cold.History, bool) {
-	chain, read := l.savedBounds().chain, cached(&l.past.pages, unpacking(l.blocks()))
+	chain, read := l.savedBounds().chain, cached(&l.shared.pages, unpacking(l.blocks()))
 	return cold.History{Chain: chain, Source: func(h format.Hash) ([]byte, error) {
 		page, err := read(h)
 		if !errors.Is(err, cold.ErrLost) {

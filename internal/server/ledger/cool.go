@@ -148,7 +148,7 @@ func (l *Ledger) MakeRun(by uint64, least int, out cold.Sink) (*Cooling, error) 
 }
 
 func (l *Ledger) draftRun(within Span) (*runDraft, error) {
-	unreplayed := l.wanted.Load().unreplayed
+	unreplayed := l.whatIsWanted().unreplayed
 	if s, _ := unreplayed.from(within.From); s.From == within.From {
 		return l.draftBridge(s)
 	}
@@ -186,7 +186,7 @@ func (l *Ledger) addEpoch(d *runDraft) error {
 		return err
 	}
 	if !l.isTrue(e, d.To) {
-		return l.failure.set(fmt.Errorf("stored epoch %d does not match its hash", d.To))
+		return l.fail(fmt.Errorf("stored epoch %d does not match its hash", d.To))
 	}
 	value := codec.Encode((*storedEpoch)(e))
 	d.epochs = append(d.epochs, cold.Record{Key: key(coldEpoch, d.To), Value: value})

@@ -29,7 +29,7 @@ func TestALargeDirectoryIsDetachedWithNoBatch(t *testing.T) {
 	for _, removed := range []int{0, 10, files - 1000} {
 		l := newLedger(Options{Dir: "ledger", FS: vfs.NewMem(), rangeBytes: 256 << 10})
 		var err error
-		l.db, err = openDB(l.options, l.failure.set)
+		l.db, err = openDB(l.options, l.fail)
 		must(err)
 		removals := slices.Clone(all[:removed])
 		for i := range removals {

@@ -78,16 +78,16 @@ func (d *diff) compareDirs() {
 	}
 }
 
-// sorted joins the sides that were seen apart.
-func (d *diff) sorted() []changedLeaf {
-	slices.SortFunc(d.leaves, func(a, b changedLeaf) int {
+// joinSides sorts leaves, and joins the sides that were seen apart.
+func joinSides(leaves []changedLeaf) []changedLeaf {
+	slices.SortFunc(leaves, func(a, b changedLeaf) int {
 		if a.dir != b.dir {
 			return cmp.Compare(a.dir, b.dir)
 		}
 		return bytes.Compare(a.tag[:], b.tag[:])
 	})
-	joined := d.leaves[:0]
-	for _, c := range d.leaves {
+	joined := leaves[:0]
+	for _, c := range leaves {
 		if len(joined) == 0 || joined[len(joined)-1].leafKey != c.leafKey {
 			joined = append(joined, c)
 			continue
@@ -128,7 +128,7 @@ func (b *batch) putDirs(from, to *triestore.Version, size uint64, old dirUsages)
 	d.compare(rootDir, d.Roots(filesRoot))
 	d.compareDirs()
 	now := dirUsages{}
-	for leaves := d.sorted(); len(leaves) > 0; {
+	for leaves := joinSides(d.leaves); len(leaves) > 0; {
 		dir, n := leaves[0].dir, 0
 		t := old[dir]
 		for ; n < len(leaves) && leaves[n].dir == dir; n++ {

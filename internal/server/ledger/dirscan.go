@@ -240,8 +240,11 @@ func appendIfDir(subdirs []dirItem, item dirItem) []dirItem {
 	return subdirs
 }
 
+// count returns how many items have been added.
+func (c *dirChecker) count() int { return c.trie.count }
+
 // matches ends the check. An empty directory matches nothing.
-func (c *dirChecker) matches(d *dirRef) bool {
+func (c *dirChecker) matches(want format.Hash) bool {
 	n, err := c.trie.finish()
-	return err == nil && c.trie.count > 0 && n.Hash() == d.hash
+	return err == nil && c.trie.count > 0 && n.Hash() == want
 }

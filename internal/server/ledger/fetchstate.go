@@ -71,7 +71,7 @@ func (f *fetcher) fetchState(head format.Head, h *format.Header, commit func(*ba
 		return nil
 	}
 	if err := f.dropUnfinishedState(keyFetching); err != nil {
-		return f.failure.set(err) // Open tries again, before anything is built on those layers
+		return f.fail(err) // Open tries again, before anything is built on those layers
 	}
 	return fmt.Errorf("the state at epoch %d: %w", head.Size, err)
 }
@@ -227,7 +227,7 @@ func (s *stateFetcher) receive(d *arrivingDir, page []byte, isLast bool) error {
 		d.writer.add(item.tag, item.record)
 	}
 	if isLast {
-		if !d.checker.matches(&d.dirRef) {
+		if !d.checker.matches(d.hash) {
 			return errForeign
 		}
 		d.writer.flush()
@@ -262,7 +262,7 @@ func (s *stateFetcher) putChanges(d *changedDir) error {
 	isRight := isInOrder(d.changes)
 	if isRight {
 		before, err = d.applyTo(below, after.add)
-		isRight = err == nil && after.matches(&d.dirRef)
+		isRight = err == nil && after.matches(d.hash)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

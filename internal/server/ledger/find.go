@@ -117,9 +117,7 @@ func (a Archive) startTrail(s Sighting) (trail state.Trail, size uint64, err err
 // nextRemoval returns the first epoch after a size that the index has for one
 // of some paths or for their ancestors, or nil.
 func (l *Ledger) nextRemoval(size uint64, paths []format.Path) (*Epoch, error) {
-	l.mu.RLock()
-	unsaved := slices.Clone(l.unsaved())
-	l.mu.RUnlock()
+	unsaved := l.sinceCheckpoint()
 	it, err := l.db.NewIter(prefixed(key(keyRemoval)))
 	if err != nil {
 		return nil, err

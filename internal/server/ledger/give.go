@@ -23,9 +23,9 @@ const (
 	aliveEvery      = time.Second
 )
 
-// A giver answers one request from what a ledger has on disk. It goes on past whatever it cannot read.
+// A giving answers one request from what a ledger has on disk. It goes on past whatever it cannot read.
 // Only a failure to write the answer is an error.
-type giver struct {
+type giving struct {
 	*Ledger         // see diskOnly
 	of      *Ledger // the ledger itself
 	size    uint64  // of its last checkpoint
@@ -41,14 +41,14 @@ func (l *Ledger) diskOnly() *Ledger {
 	d := newLedger(l.options)
 	d.db = l.db
 	d.policies = l.policies
-	d.past = l.past
+	d.shared = l.shared
 	d.limits = l.savedLimits
 	d.savedLimits = l.savedLimits
 	d.amendments = slices.Clip(l.amendments)
 	d.saved = &Epoch{Header: l.saved.Header, State: &state.State{Policy: l.saved.State.Policy}}
 	d.recent = []*Epoch{d.saved}
 	d.subtrees = subtreesOnDisk()
-	d.wanted.Store(l.wanted.Load())
+	d.wanted.Store(l.whatIsWanted())
 	return d
 }
 
@@ -57,7 +57,7 @@ func subtreesOnDisk() subtrees { return slices.Repeat(subtrees{{first: math.MaxU
 
 // Give answers another ledger's request.
 func (l *Ledger) Give(w io.Writer, r *Request) error {
-	g := l.newGiver(w)
+	g := l.newGiving(w)
 	var err error
 	switch r.piece {
 	case piecePrefix:
@@ -88,15 +88,15 @@ func (l *Ledger) Give(w io.Writer, r *Request) error {
 	return cmp.Or(err, g.out.end())
 }
 
-func (l *Ledger) newGiver(w io.Writer) *giver {
+func (l *Ledger) newGiving(w io.Writer) *giving {
 	disk := l.diskOnly()
-	return &giver{Ledger: disk, of: l, size: disk.saved.Size(), out: newRecordWriter(w), flushed: time.Now()}
+	return &giving{Ledger: disk, of: l, size: disk.Saved(), out: newRecordWriter(w), flushed: time.Now()}
 }
 
-func (g *giver) value(v codec.Value) error { return g.out.put(key(answerValue), codec.Encode(v)) }
+func (g *giving) value(v codec.Value) error { return g.out.put(key(answerValue), codec.Encode(v)) }
 
 // alive is called between steps, so that slow work is not taken for silence.
-func (g *giver) alive() error {
+func (g *giving) alive() error {
 	if time.Since(g.flushed) < aliveEvery {
 		return nil
 	}
@@ -105,7 +105,7 @@ func (g *giver) alive() error {
 }
 
 // hash returns the root of a subtree of the history. One that cannot be read is worked out again.
-func (g *giver) hash(level int, index uint64) (h format.Hash, err error) {
+func (g *giving) hash(level int, index uint64) (h format.Hash, err error) {
 	if err := g.alive(); err != nil {
 		return h, err
 	}
@@ -132,7 +132,7 @@ func (g *giver) hash(level int, index uint64) (h format.Hash, err error) {
 }
 
 // path is ConsistencyPath that reports whether it could be read.
-func (g *giver) path(from, to uint64) (path []format.Hash, ok bool) {
+func (g *giving) path(from, to uint64) (path []format.Hash, ok bool) {
 	if from > to || to > g.size {
 		return nil, false
 	}
@@ -147,18 +147,22 @@ func (g *giver) path(from, to uint64) (path []format.Hash, ok bool) {
 }
 
 // headAt returns the head at a size, and whether it could be read.
-func (g *giver) headAt(size uint64) (format.Head, bool) {
+func (g *giving) headAt(size uint64) (format.Head, bool) {
 	peaks, ok := g.path(0, size)
 	return format.Frontier{Size: size, Peaks: peaks}.Head(), ok
 }
 
 // vouchesFor reports whether a record that this ledger does not have was never part of a head's history, or has expired.
-func (g *giver) vouchesFor(head format.Head) bool {
+func (g *giving) vouchesFor(head format.Head) bool {
 	own, ok := g.headAt(head.Size)
-	return ok && own == head && g.loadBookmark() == nil
+	if !ok || own != head {
+		return false
+	}
+	_, err := g.readBookmark()
+	return err == nil
 }
 
-func (g *giver) prefix(size uint64, head format.Head) error {
+func (g *giving) prefix(size uint64, head format.Head) error {
 	peaks, hasPeaks := g.path(0, size)
 	after, hasRest := g.path(size, head.Size)
 	if !hasPeaks || !hasRest {
@@ -167,7 +171,7 @@ func (g *giver) prefix(size uint64, head format.Head) error {
 	return g.value(&proof.Consistency{Frontier: format.Frontier{Size: size, Peaks: peaks}, After: after})
 }
 
-func (g *giver) leaves(from uint64, head format.Head) error {
+func (g *giving) leaves(from uint64, head format.Head) error {
 	if head.Size > g.size {
 		return nil
 	}
@@ -195,7 +199,7 @@ func hashList(hashes *[]format.Hash) codec.Value {
 }
 
 // record passes on the one with a key. It returns the size of that, and why it could not be read.
-func (g *giver) record(k []byte) (size int, unread, err error) {
+func (g *giving) record(k []byte) (size int, unread, err error) {
 	value, closer, unread := g.db.Get(k)
 	if unread != nil {
 		return 0, unread, g.alive()
@@ -206,7 +210,7 @@ func (g *giver) record(k []byte) (size int, unread, err error) {
 
 // storedAmendments gives them up to the first that cannot be read. The taker can tell that one is from
 // another history only at the end, so such a ledger gives none.
-func (g *giver) storedAmendments(numbers Span, head format.Head) error {
+func (g *giving) storedAmendments(numbers Span, head format.Head) error {
 	if own, ok := g.headAt(head.Size); !ok || own != head {
 		return nil
 	}
@@ -220,7 +224,7 @@ func (g *giver) storedAmendments(numbers Span, head format.Head) error {
 
 // grants gives them in the order of their keys, up to the first that cannot be read. No hash covers the
 // stored ones, so only a ledger of the same history gives any.
-func (g *giver) grants(r *Request) error {
+func (g *giving) grants(r *Request) error {
 	if !g.vouchesFor(r.head) {
 		return nil
 	}
@@ -251,7 +255,7 @@ func grantEpoch(k []byte) (number uint64, known bool) {
 
 // run looks each epoch up. That is slower than a scan, but also reaches those that lie between bad blocks or next to one.
 // It does not stop at the ledger's size, which may not be known: the taker checks every record.
-func (g *giver) run(s Span, head format.Head, withCold bool) error {
+func (g *giving) run(s Span, head format.Head, withCold bool) error {
 	whole := !g.of.isRemains && g.vouchesFor(head)
 	n, sent := s.From, 0
 	for n < s.To && sent < runBytes {
@@ -284,14 +288,14 @@ func (g *giver) run(s Span, head format.Head, withCold bool) error {
 		}
 		n++
 	}
-	if err := g.out.put(key(answerCut, n), nil); err != nil || !whole || g.wanted.Load().epochs.overlap(Span{s.From, n}) {
+	if err := g.out.put(key(answerCut, n), nil); err != nil || !whole || g.whatIsWanted().epochs.overlap(Span{s.From, n}) {
 		return err
 	}
 	return g.out.put(key(answerWhole), nil)
 }
 
 // epoch returns the warm copy of one, or else the cold copy. The hash to check it by may be what is damaged here.
-func (g *giver) epoch(number uint64) (*Epoch, error) {
+func (g *giving) epoch(number uint64) (*Epoch, error) {
 	e, err := g.readEpoch(number)
 	if h, isCold := g.of.coldAt(max(number, 1)); err != nil && isCold {
 		return g.of.epochIn(h, number)
@@ -300,7 +304,7 @@ func (g *giver) epoch(number uint64) (*Epoch, error) {
 }
 
 // coldEpoch gives the records of one, and returns their size. That is 0 if it cannot be read.
-func (g *giver) coldEpoch(number uint64) (size int, err error) {
+func (g *giving) coldEpoch(number uint64) (size int, err error) {
 	e, unread := g.epoch(number)
 	if unread != nil {
 		return 0, nil
@@ -317,7 +321,7 @@ func (g *giver) coldEpoch(number uint64) (size int, err error) {
 }
 
 // nextHeader returns the first number, of at least a given one, whose header is there or cannot be read.
-func (g *giver) nextHeader(number uint64) uint64 {
+func (g *giving) nextHeader(number uint64) uint64 {
 	next, err := g.firstFrom(keyHeader, number)
 	switch {
 	case err != nil:
@@ -326,4 +330,12 @@ func (g *giver) nextHeader(number uint64) uint64 {
 		return math.MaxUint64
 	}
 	return next
+}
+
+// ageGiven forgets the states that no other ledger has asked for lately.
+func (l *Ledger) ageGiven() { l.givenViews.age() }
+
+// storedHead returns the head at a size, and whether the disk can show it.
+func (l *Ledger) storedHead(size uint64) (format.Head, bool) {
+	return l.newGiving(io.Discard).headAt(size)
 }

@@ -13,8 +13,8 @@ import (
 
 // view returns the state at a size, or nil if this ledger cannot make it.
 // It is kept for a while, since a state is asked for level by level.
-func (g *giver) view(size uint64) *View {
-	if size == 0 || size > g.size || g.saved.State.Policy == nil {
+func (g *giving) view(size uint64) *View {
+	if size == 0 || size > g.size || !g.hasPolicy() {
 		return nil
 	}
 	v := g.of.givenViews.nearest(size - 1)
@@ -28,8 +28,8 @@ func (g *giver) view(size uint64) *View {
 	return v
 }
 
-func (g *giver) vector(size uint64) error {
-	g.of.lend(size)
+func (g *giving) vector(size uint64) error {
+	g.of.lend(size, g.of.Horizon())
 	checkpoint, vector, err := g.vectorBefore(size)
 	if err != nil || checkpoint != size {
 		v := g.view(size)
@@ -41,7 +41,7 @@ func (g *giver) vector(size uint64) error {
 	return g.out.put(key(answerValue), vector.Delta())
 }
 
-func (g *giver) tally(size uint64) error {
+func (g *giving) tally(size uint64) error {
 	var stored format.Tally
 	if g.get(key(keyTally, size), &stored) == nil {
 		return g.value(&stored)
@@ -55,8 +55,8 @@ func (g *giver) tally(size uint64) error {
 
 // dirs gives those that it has, as they were at a size. Most are the same at a checkpoint
 // near that, and can then be given whatever else is damaged or wanted.
-func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
-	g.of.lend(size)
+func (g *giving) dirs(dirs []dirRef, size, since uint64) error {
+	g.of.lend(size, g.of.Horizon())
 	next, _ := g.checkpointFrom(size + 1)
 	checkpoints := []uint64{size, cmp.Or(next, math.MaxUint64)}
 	var unmatched []int
@@ -68,8 +68,8 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 				return nil
 			})
 		}
-		if layer := changes[i%len(changes)]; len(layer) > 0 {
-			if err := cmp.Or(g.listing(answerChanges, i, scanOf(layer)), g.alive()); err != nil {
+		if changed := changes[i%len(changes)]; len(changed) > 0 {
+			if err := cmp.Or(g.listing(answerChanges, i, scanOf(changed)), g.alive()); err != nil {
 				return err
 			}
 			continue
@@ -90,7 +90,7 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 		return nil
 	}
 	for _, i := range unmatched {
-		if err := cmp.Or(g.listing(answerListing, i, v.items(&dirs[i], g.alive)), g.alive()); err != nil {
+		if err := cmp.Or(g.listing(answerListing, i, itemsIn(v, &dirs[i], g.alive)), g.alive()); err != nil {
 			return err
 		}
 	}
@@ -100,7 +100,7 @@ func (g *giver) dirs(dirs []dirRef, size, since uint64) error {
 // changes returns the items that a directory has got between two sizes, or none if its layers do not tell, or they are too many to hold.
 // They may miss a file that came
 // just before the first size and went just after. The taker then finds the wrong hash, and asks for all items.
-func (g *giver) changes(d *dirRef, s Span) (items []dirItem) {
+func (g *giving) changes(d *dirRef, s Span) (items []dirItem) {
 	if !d.isHeld || g.of.isRemains {
 		return nil
 	}
@@ -139,12 +139,12 @@ func (l *Ledger) storedDir(d *dirRef, progress func() error, sizes ...uint64) (i
 	for _, size := range sizes {
 		checker := newDirChecker()
 		check := func(item dirItem) error {
-			if err := checker.add(item); err != nil || checker.trie.count%builtAtOnce != 0 {
+			if err := checker.add(item); err != nil || checker.count()%builtAtOnce != 0 {
 				return err
 			}
 			return progress()
 		}
-		if items, _, err := l.scanDir(d.id, size); err == nil && items(check) == nil && checker.matches(d) {
+		if items, _, err := l.scanDir(d.id, size); err == nil && items(check) == nil && checker.matches(d.hash) {
 			return items, checker.subdirs, true
 		}
 	}
@@ -160,14 +160,14 @@ func isInOrder(items []dirItem) bool {
 	return true
 }
 
-// items returns those of a directory, or none if they cannot be read. It calls progress after each part of a large one.
-func (v *View) items(d *dirRef, progress func() error) dirScan {
-	first, err := v.itemsAfter(d, nil)
+// itemsIn returns those of a directory, or none if they cannot be read. It calls progress after each part of a large one.
+func itemsIn(v *View, d *dirRef, progress func() error) dirScan {
+	first, err := itemsAfter(v, d, nil)
 	if err != nil || len(first) < builtAtOnce {
 		return scanOf(first)
 	}
 	scan := func(visit func(dirItem) error) (err error) {
-		for part := first; len(part) > 0; part, err = v.itemsAfter(d, &part[len(part)-1].tag) {
+		for part := first; len(part) > 0; part, err = itemsAfter(v, d, &part[len(part)-1].tag) {
 			if err := cmp.Or(scanOf(part)(visit), progress()); err != nil {
 				return err
 			}
@@ -181,7 +181,7 @@ func (v *View) items(d *dirRef, progress func() error) dirScan {
 }
 
 // itemsAfter returns up to builtAtOnce of them that follow a tag, or the first ones if that is nil.
-func (v *View) itemsAfter(d *dirRef, after *format.Tag) (items []dirItem, _ error) {
+func itemsAfter(v *View, d *dirRef, after *format.Tag) (items []dirItem, _ error) {
 	var w merkle.Walk
 	dir := v.Files
 	if d.root == registryDir {
@@ -208,7 +208,7 @@ func (v *View) itemsAfter(d *dirRef, after *format.Tag) (items []dirItem, _ erro
 }
 
 // listing writes the items of the directory at a place in the request, if there are any.
-func (g *giver) listing(kind byte, place int, items dirScan) error {
+func (g *giving) listing(kind byte, place int, items dirScan) error {
 	const notLast, last = 0, 1
 	var page []byte
 	err := items(func(item dirItem) (err error) {

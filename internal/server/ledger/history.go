@@ -59,7 +59,7 @@ func (l *Ledger) subtree(level int, index uint64) format.Hash {
 		return format.SumPair(format.DomainListBranch, &left, &right)
 	}
 	if err != nil {
-		l.failure.set(err)
+		l.fail(err)
 	}
 	return h
 }

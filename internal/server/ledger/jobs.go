@@ -35,7 +35,7 @@ func (e *Epoch) CheckToken(t *format.TokenGrant, date uint64) error {
 }
 
 // findOwedToJobs is findOwed for the slots. The last structure of each also shows a job that has been away that it has lost the slot.
-func (p *pruner) findOwedToJobs() error {
+func (p *pruning) findOwedToJobs() error {
 	var window []placedEpoch // the latest of one slot, oldest first
 	first := key(keyUnconfirmed, uint64(format.NewStamp(format.FirstJob, 0, 0)))
 	err := p.each(first, key(keyUnconfirmed+1), func(k, value []byte) error {
@@ -65,7 +65,7 @@ type placedEpoch struct {
 }
 
 // keepUnheard keeps those of a slot's structures whose results the signer of the last one did not know, or all if that one cannot be read.
-func (p *pruner) keepUnheard(window []placedEpoch) error {
+func (p *pruning) keepUnheard(window []placedEpoch) error {
 	var heard uint32
 	if len(window) > 1 {
 		last := window[len(window)-1]

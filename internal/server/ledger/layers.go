@@ -243,7 +243,7 @@ func (l *Ledger) eachPageSince(dir format.Stamp, since, size uint64, visit func(
 		err = visit(y, it.Key(), it.Value())
 	}
 	if err = cmp.Or(it.Close(), err); errors.Is(err, errLayer) {
-		return l.failure.set(err)
+		return l.fail(err)
 	}
 	return err
 }

@@ -41,7 +41,7 @@ func (l *Ledger) loadTree(h *format.Header, name string) (*triestore.Version, er
 	var isLoaded atomic.Bool
 	files.Failed = func(err error) {
 		if isLoaded.Load() {
-			l.failure.set(err)
+			l.fail(err)
 		}
 	}
 	v, err := l.loadTreeIn(files, h)

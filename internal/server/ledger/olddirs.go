@@ -61,7 +61,7 @@ func (l *Ledger) viewOf(h format.Header, s *state.State, disk *oldDirs) (_ *View
 	s.Files = merkle.Stub(h.Files, disk, uint64(rootDir))
 	s.Registry = merkle.Stub(h.Registry, disk, uint64(registryDir))
 	s.Policy, err = l.Policy(&h)
-	return &View{Header: h, State: s, disk: disk}, err
+	return &View{Header: h, State: s, isHuge: &disk.isHuge}, err
 }
 
 // reading calls use with what leads to the state.
@@ -175,5 +175,5 @@ func (o *oldDirs) explain(err error) error {
 		o.views.clear()
 		return errPruned
 	}
-	return o.failure.set(err)
+	return o.fail(err)
 }

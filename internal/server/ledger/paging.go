@@ -127,13 +127,21 @@ func (l *Ledger) unflushedBytes() int {
 // MakeRoom has the tree flushed, by way of a checkpoint, and waits until that has ended. The goroutine that
 // applies calls it when updates outrun the flushes. If it fails, no epoch is Unflushed until one has succeeded.
 func (l *Ledger) MakeRoom(checkpoint func() error) {
-	l.flusher.awaited.Store(true)
-	defer l.flusher.awaited.Store(false)
+	l.demandFlush(true)
+	defer l.demandFlush(false)
 	err := checkpoint()
 	l.saving.Lock() // so that no other flush starts
 	defer l.saving.Unlock()
+	l.awaitFlush(err != nil)
+}
+
+// demandFlush says whether somebody waits for a flush. The next checkpoint then begins one, and it takes no rests.
+func (l *Ledger) demandFlush(isAwaited bool) { l.flusher.awaited.Store(isAwaited) }
+
+// awaitFlush returns once none is being written. A flush whose checkpoint has failed counts as failed too.
+func (l *Ledger) awaitFlush(checkpointFailed bool) {
 	l.flusher.running.Wait()
-	if err != nil {
+	if checkpointFailed {
 		l.flusher.failing.Store(true)
 	}
 }

@@ -3,7 +3,7 @@ package ledger
 import "fmt"
 
 // AwaitFlush returns once the flush that the last checkpoint began has been written.
-func (l *Ledger) AwaitFlush() { l.flusher.running.Wait() }
+func (l *Ledger) AwaitFlush() { l.awaitFlush(false) }
 
 // RootUsage describes the layers of the root directory.
 func (l *Ledger) RootUsage() string { return fmt.Sprint(l.dirUsages[rootDir]) }

@@ -101,17 +101,20 @@ func removals(n *format.Counted) iter.Seq[format.Path] {
 	}
 }
 
-func removalKey(path format.Path) []byte {
+func removalTag(path format.Path) format.Tag {
 	h := format.SumOf(format.DomainRecord, &path)
-	return append(key(keyRemoval), h[:16]...)
+	return format.Tag(h[:16])
+}
+
+func removalKey(path format.Path) []byte {
+	tag := removalTag(path)
+	return append(key(keyRemoval), tag[:]...)
 }
 
 // lastRemoval returns the last epoch before a size that removed a path or one
 // of its ancestors, or 0.
 func (l *Ledger) lastRemoval(at uint64, path format.Path) (last uint64, err error) {
-	l.mu.RLock()
-	unsaved := slices.Clone(l.unsaved())
-	l.mu.RUnlock()
+	unsaved := l.sinceCheckpoint()
 	for _, e := range unsaved {
 		for i := range e.Counted {
 			for removed := range removals(&e.Counted[i]) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/cold"
 )
 
 // Remains are a ledger that is no longer in use, and may be too damaged to load. They give whatever
@@ -29,8 +30,7 @@ func OpenRemains(o Options) (_ *Remains, err error) {
 	if err != nil {
 		return nil, err
 	}
-	l.saved = &Epoch{State: new(state.State)}
-	l.recent = []*Epoch{l.saved}
+	l.startEmpty()
 	l.loadWanted() // if that fails, the hashes tell what is not there
 	r := &Remains{stored: l}
 	var m meta
@@ -40,21 +40,35 @@ func OpenRemains(o Options) (_ *Remains, err error) {
 	if err := checkVersion(o, &m); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	l.saved.Header.Number = m.Size - 1
-	if header, err := l.readHeader(m.Size - 1); err == nil {
-		l.saved.Header = header
-		l.saved.State.Policy, _ = l.storedPolicy()
+	t, unread := readTarget(l.db)
+	var chain cold.Chain
+	if unread == nil && o.Blocks != nil {
+		chain = t.limits.chain
 	}
-	if t, err := readTarget(l.db); err == nil {
-		if o.Blocks != nil {
-			l.savedLimits.chain = t.limits.chain
-		}
+	l.salvage(m.Size, chain)
+	if unread == nil {
 		var known bool
-		if t.Head, known = l.newGiver(io.Discard).headAt(m.Size); known {
+		if t.Head, known = l.storedHead(m.Size); known {
 			r.target = t
 		}
 	}
 	return r, nil
+}
+
+// startEmpty begins a history of which nothing is known.
+func (l *Ledger) startEmpty() {
+	l.saved = &Epoch{State: new(state.State)}
+	l.recent = []*Epoch{l.saved}
+}
+
+// salvage follows startEmpty, and takes whatever can be read of the checkpoint with a size.
+func (l *Ledger) salvage(size uint64, chain cold.Chain) {
+	l.saved.Header.Number = size - 1
+	if header, err := l.readHeader(size - 1); err == nil {
+		l.saved.Header = header
+		l.saved.State.Policy, _ = l.storedPolicy()
+	}
+	l.savedLimits.chain = chain
 }
 
 // withoutOptionsFiles hides Pebble's record of its options. That holds no data, yet Pebble opens nothing if it is damaged.

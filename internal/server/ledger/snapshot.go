@@ -104,7 +104,7 @@ func readField(in *bufio.Reader, buf []byte) ([]byte, error) {
 // log that starts anew. A Partial ledger stays so only at 0, which is no entry.
 func Renumber(o Options, index uint64) (err error) {
 	l := newLedger(o)
-	if l.db, err = openDB(o, l.failure.set); err != nil {
+	if l.db, err = openDB(o, l.fail); err != nil {
 		return err
 	}
 	var m meta

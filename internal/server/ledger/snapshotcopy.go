@@ -50,7 +50,7 @@ func (l *Ledger) coldStart(size uint64) (*View, error) {
 }
 
 func (l *Ledger) hasCopy(size uint64) (bool, error) {
-	if spared := l.past.copies.Load(); spared != nil && isAmong(*spared, size) {
+	if spared := l.shared.copies.Load(); spared != nil && isAmong(*spared, size) {
 		return true, nil
 	}
 	start, err := l.startOfCopy(size)

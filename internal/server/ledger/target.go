@@ -90,13 +90,18 @@ func (b *batch) commitTarget(t *Target, fs format.Hash, bookmark uint64) error {
 
 // adopt takes a target's place in the log, once the tip is at its head.
 func (l *Ledger) adopt(t *Target) {
+	l.owners.restore(t.owners)
+	l.takePlace(t)
+}
+
+// takePlace takes all of a target but its owners.
+func (l *Ledger) takePlace(t *Target) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.index = t.entry.index
 	l.term = t.entry.term
 	l.limits = t.limits
 	l.ages = t.ages
-	l.owners.restore(t.owners)
 	l.partial = t.partial
 	l.vouches.Store(&t.vouches)
 }

@@ -99,7 +99,7 @@ func (d *epochDiffer[T]) addEpoch(e *Epoch, vectors [2]format.Vector, files, reg
 	d.compareDir(registryDir, registry)
 	d.compareDir(rootDir, files)
 	d.compareBelow()
-	leaves := (&diff{leaves: d.leaves}).sorted()
+	leaves := joinSides(d.leaves)
 	for _, c := range leaves {
 		if !bytes.Equal(c.records[0], c.records[1]) {
 			d.add(cold.Change{Key: cold.Key{Dir: c.dir, Tag: c.tag}, Epoch: d.number, Before: c.records[0], IsGone: c.records[1] == nil})
@@ -172,7 +172,7 @@ func (d *epochDiffer[T]) compareDir(dir format.Stamp, tries [2]T) {
 }
 
 func removalOf(path format.Path) cold.Key {
-	return cold.Key{Dir: removalsDir, Tag: format.Tag(removalKey(path)[1:])}
+	return cold.Key{Dir: removalsDir, Tag: removalTag(path)}
 }
 
 func (u *undoLog) addRemovals(e *Epoch) {

@@ -57,7 +57,7 @@ func (b *batch) putUndoLog(u *undoLog, s Span) {
 // undoAround returns the epochs of the stored log that has the one with a number. Versions of the ledger
 // before 8 wrote none, so it makes that first if need be.
 func (l *Ledger) undoAround(number uint64) (s Span, err error) {
-	if l.wanted.Load().unreplayed.has(number) {
+	if l.whatIsWanted().unreplayed.has(number) {
 		return s, l.errWanted()
 	}
 	if s.To, err = l.checkpointFrom(number + 1); err != nil || s.To == 0 {
@@ -73,8 +73,8 @@ func (l *Ledger) undoAround(number uint64) (s Span, err error) {
 	if err := find(); !errors.Is(err, pebble.ErrNotFound) {
 		return s, err
 	}
-	l.past.migrating.Lock()
-	defer l.past.migrating.Unlock()
+	l.shared.migrating.Lock()
+	defer l.shared.migrating.Unlock()
 	if err := find(); !errors.Is(err, pebble.ErrNotFound) {
 		return s, err
 	}
@@ -118,7 +118,7 @@ func (l *Ledger) storedUndo(s Span, keys cold.Keys) cold.Records {
 
 // checkKept fails if Prune may have deleted anything from a checkpoint on.
 func (l *Ledger) checkKept(checkpoint uint64) error {
-	if checkpoint < l.past.floor.Load() {
+	if checkpoint < l.shared.floor.Load() {
 		return errPruned
 	}
 	return nil

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
@@ -17,7 +18,7 @@ type View struct {
 	*state.State
 	version *triestore.Version // nil for an old one
 	work    int                // applied since that checkpoint: it stands for the memory held
-	disk    *oldDirs           // nil unless it grew from a checkpoint
+	isHuge  *atomic.Bool       // whether its source has outlined huge directories; nil unless it grew from a checkpoint
 }
 
 // Stat returns the entry at a path after a recent epoch, without its secrets, or
@@ -103,10 +104,10 @@ func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
 		return nil, err
 	}
 	if header, _ := apply.EndAs(&e.Header, &e.Pins); header != e.Header {
-		return nil, l.failure.set(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
+		return nil, l.fail(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
 	}
 	after := apply.State
-	return &View{Header: e.Header, State: &after, work: v.work + work, disk: v.disk}, nil
+	return &View{Header: e.Header, State: &after, work: v.work + work, isHuge: v.isHuge}, nil
 }
 
 // Replay returns what a client needs to replay an epoch after the genesis.

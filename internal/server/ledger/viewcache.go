@@ -65,7 +65,7 @@ func (vs *viewCache) keep(v, from *View) {
 	vs.used = slices.Delete(vs.used, 0, max(len(vs.used)-keptViews, 0))
 }
 
-func (v *View) holdsHugeDir() bool { return v.disk != nil && v.disk.isHuge.Load() }
+func (v *View) holdsHugeDir() bool { return v.isHuge != nil && v.isHuge.Load() }
 
 // age forgets those that nobody has used for a while.
 func (vs *viewCache) age() {
@@ -99,9 +99,7 @@ func (l *Ledger) View(size uint64) (*View, error) {
 
 // cachedOrRecent returns the state at a size if it is recent or kept, or else nil.
 func (l *Ledger) cachedOrRecent(size uint64) *View {
-	l.mu.RLock()
-	e := l.inMemory(size - 1)
-	l.mu.RUnlock()
+	e := l.recentEpoch(size - 1)
 	if e != nil && e.State != nil {
 		return e.view()
 	}
@@ -176,3 +174,24 @@ func (l *Ledger) storedBefore(size uint64) (*View, error) {
 	}
 	return v, err
 }
+
+// keepView has a state stay at hand for a while.
+func (l *Ledger) keepView(v *View) { l.views.keep(v, nil) }
+
+// forgetViews is called once checkpoints have been deleted.
+func (l *Ledger) forgetViews() { l.views.clear() }
+
+// agePast empties the caches that nobody has used for a while.
+func (l *Ledger) agePast() {
+	l.views.age()
+	l.replays.age()
+	l.witnesses.age()
+	l.epochs.age()
+	l.shared.pages.age()
+}
+
+// noteFloor is called before anything is deleted that lies before a checkpoint.
+func (l *Ledger) noteFloor(checkpoint uint64) { l.shared.floor.Store(checkpoint) }
+
+// noteCopies gives the sizes of the cold snapshots whose copies are spared.
+func (l *Ledger) noteCopies(sizes []uint64) { l.shared.copies.Store(&sizes) }

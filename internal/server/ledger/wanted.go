@@ -38,6 +38,12 @@ func (w *wanted) Code(c *codec.Coder) {
 	w.unreplayed.Code(c)
 }
 
+// whatIsWanted returns the present record, which the caller must not change.
+func (l *Ledger) whatIsWanted() *wanted { return l.wanted.Load() }
+
+// setSought gives what Sought reports from now on.
+func (l *Ledger) setSought(isSought bool) { l.sought.Store(isSought) }
+
 func (l *Ledger) loadWanted() error {
 	w := new(wanted)
 	l.wanted.Store(w)
@@ -86,7 +92,7 @@ func (k *Lack) Code(c *codec.Coder) {
 
 // Lack returns that as of the last checkpoint.
 func (l *Ledger) Lack() Lack {
-	w := l.wanted.Load()
+	w := l.whatIsWanted()
 	if len(w.epochs)+len(w.unreplayed) == 0 {
 		return Lack{}
 	}
@@ -194,4 +200,10 @@ func (a Archive) passColdLoss(size uint64) (uint64, error) {
 		run, _ := h.Run(size)
 		size = run.To
 	}
+}
+
+// hasPolicy reports whether that of the last checkpoint is known. Only a salvaged history may lack it.
+func (l *Ledger) hasPolicy() bool {
+	_, policy := l.savedLimitsAndPolicy()
+	return policy != nil
 }
