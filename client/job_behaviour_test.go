@@ -60,7 +60,7 @@ func TestAJobReadsItsColdPastAsItsMakerDoes(t *testing.T) {
 	token := bob.token(client.TokenSpec{Dirs: []string{"/a"}})
 	past := workAtRandom(bob.job(token))
 	epochs := slices.Sorted(maps.Keys(past))
-	for cluster.Frontend(0).Ledger.PrunedTo() <= slices.Max(epochs) {
+	for cluster.Frontend(0).Ledger.Pruner.PrunedTo() <= slices.Max(epochs) {
 		alice.apply(alice.file("/busy", ""))
 		bob.apply(bob.file("/busy", ""))
 	}

@@ -171,7 +171,7 @@ func testAJobCannotTakeASlotThatIsInUse(t *testing.T) {
 			cluster.Restart(0)
 			j.stat("/")
 		}
-		tip := cluster.Frontend(0).Ledger.Tip()
+		tip := cluster.Frontend(0).Ledger.History.Tip()
 		said := j.send(format.Structure{Device: slot, Counter: tip.Counter(slot) + 1, Prev: tip.Device(slot).Last, Op: format.OpSeal, Job: j.Job})
 		if mayBeIdle := time.Since(began) >= 3*time.Second; !mayBeIdle {
 			j.says(said, "another job is using that slot")

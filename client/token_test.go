@@ -206,7 +206,7 @@ func testManyJobsLeaveThePolicyAndTheVectorAlone(t *testing.T) {
 	for i := range 20 {
 		alice.reads(fmt.Sprint("/build/out/", i), "built")
 	}
-	after := cluster.Frontend(0).Ledger.Tip().State
+	after := cluster.Frontend(0).Ledger.History.Tip().State
 	if after.Policy.Hash != before.Policy || after.Vector.Len() > int(after.Policy.Devices[2].ID.Slot())+1 {
 		t.Errorf("the policy has changed, or the vector has %d slots", after.Vector.Len())
 	}

@@ -29,7 +29,7 @@ func TestACallIsRepeatedOnlyIfItsNodeFallsSilent(t *testing.T) {
 			}
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeouts/2*callTimeout)
-		_, err := s.bob.history.consistencyProof(ctx, 1, s.Head(1))
+		_, err := s.bob.history.consistencyProof(ctx, 1, s.History.Head(1))
 		if cancel(); err != nil || calls.Load() != want || s.bob.session.badAnswers > 0 {
 			t.Errorf("%d calls and not %d: %v", calls.Load(), want, err)
 		}
@@ -67,7 +67,7 @@ func TestFetchingKeysCutsNoOtherCallShort(t *testing.T) {
 			beat(c, 3*idleAfterGrants)
 		}
 	}
-	if _, err := s.bob.history.consistencyProof(s.ctx, 1, s.Head(1)); err != nil || calls.Load() != 2 {
+	if _, err := s.bob.history.consistencyProof(s.ctx, 1, s.History.Head(1)); err != nil || calls.Load() != 2 {
 		t.Errorf("%d calls: %v", calls.Load(), err)
 	}
 }

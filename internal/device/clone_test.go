@@ -40,7 +40,7 @@ func TestAProcessLeavesItsLocksToItsClone(t *testing.T) {
 	if lock.Remaining() > 0 {
 		t.Error("both hold the lock")
 	}
-	if s.Tip().Header.Holders != 1 {
+	if s.History.Tip().Header.Holders != 1 {
 		t.Error("the clone's lock has been released under it")
 	}
 	fenced := Draft{Changes: []format.Change{fx.Write("f", 1)}, Fences: []uint32{lock.Fence()}}

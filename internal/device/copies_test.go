@@ -28,13 +28,13 @@ func (s *stage) expire() {
 	s.t.Helper()
 	unpaced := func() error { return nil }
 	s.Order(nil)
-	fx.Must(0, s.Checkpoint(unpaced))
+	fx.Must(0, s.Saver.Checkpoint(unpaced))
 	c, _ := s.view()
 	c.Pending = nil
 	fx.Must(0, s.send(s.Answer(c, nil, s.Size(), nil)))
 	s.Limit(ledger.Limits{Horizon: s.Size()})
-	fx.Must(0, s.Checkpoint(unpaced))
-	fx.Must(s.Prune(unpaced))
+	fx.Must(0, s.Saver.Checkpoint(unpaced))
+	fx.Must(s.Pruner.Prune(unpaced))
 	s.Restart()
 }
 
@@ -256,7 +256,7 @@ func TestTwoCopiesThatRemoveOneProtectedFileRaiseNoAlarm(t *testing.T) {
 	}
 
 	update := fx.Update(twin.Policy, removal)
-	tip := s.Tip().State.Query(new(merkle.Walk), &format.Query{Path: fx.Path("keys")}).Tip
+	tip := s.History.Tip().State.Query(new(merkle.Walk), &format.Query{Path: fx.Path("keys")}).Tip
 	update.Update.Link = team.Link(bob, 1, tip, format.Hash{}, twin.Head.Head())
 	do(s.Server, twin, update)
 	if s.exists("keys/a") {

@@ -146,7 +146,7 @@ func TestEachResultWaitsForItsReceiptToBeOnDiskAndForNoSeal(t *testing.T) {
 			if err := <-outcome; !errors.Is(err, c.want) || len(s.pending()) > 0 {
 				t.Errorf("it returned %v, with %d structures pending", err, len(s.pending()))
 			}
-			if left := s.afterPowerCut().Receipt; left == nil || left.Head() != s.Head(s.Size()) {
+			if left := s.afterPowerCut().Receipt; left == nil || left.Head() != s.History.Head(s.Size()) {
 				t.Errorf("the disk has the receipt %v", left)
 			}
 		})

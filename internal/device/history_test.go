@@ -14,8 +14,8 @@ import (
 
 func TestWhetherAHeadIsOnTheHistoryRestsOnNoNodesWord(t *testing.T) {
 	for name, prefix := range map[string]func(s *stage, fork *fx.Server) *proof.Consistency{
-		"another history": func(_ *stage, fork *fx.Server) *proof.Consistency { return fork.ConsistencyProof(2, 3) },
-		"another size":    func(s *stage, _ *fx.Server) *proof.Consistency { return s.ConsistencyProof(1, 3) },
+		"another history": func(_ *stage, fork *fx.Server) *proof.Consistency { return fork.History.ConsistencyProof(2, 3) },
+		"another size":    func(s *stage, _ *fx.Server) *proof.Consistency { return s.History.ConsistencyProof(1, 3) },
 	} {
 		s := newStage(t)
 		fork := s.Fork(1)
@@ -26,7 +26,7 @@ func TestWhetherAHeadIsOnTheHistoryRestsOnNoNodesWord(t *testing.T) {
 		s.Order(nil)
 		s.answer()
 		s.lie = func(codec.Value) (codec.Value, error) { return prefix(s, fork), nil }
-		if holds, err := s.bob.HistoryContains(s.ctx, fork.Head(2)); holds || !errors.Is(err, ErrTampering) {
+		if holds, err := s.bob.HistoryContains(s.ctx, fork.History.Head(2)); holds || !errors.Is(err, ErrTampering) {
 			t.Errorf("%s: %v, %v", name, holds, err)
 		}
 	}
@@ -132,7 +132,7 @@ func TestAnAnswerThatDoesNotDecodeIsALie(t *testing.T) {
 	s.lie = func(codec.Value) (codec.Value, error) {
 		return codec.Func(func(c *codec.Coder) { c.Fixed([]byte{0xff}) }), nil
 	}
-	if _, err := s.bob.HistoryContains(s.ctx, s.Head(1)); !errors.Is(err, ErrTampering) {
+	if _, err := s.bob.HistoryContains(s.ctx, s.History.Head(1)); !errors.Is(err, ErrTampering) {
 		t.Error(err)
 	}
 	if err := noAnswer(s.ended(), codec.ErrMalformed); !errors.Is(err, ErrTampering) {

@@ -206,7 +206,7 @@ func TestALeaseIsReleasedOnlyAfterItsUserHasLetGo(t *testing.T) {
 		defer s.bob.mu.Unlock()
 		s.bob.await(s.ctx, func() bool { return s.bob.holder.released > 0 })
 	})
-	if h.Remaining() > 0 || s.Tip().Header.Holders > 0 {
+	if h.Remaining() > 0 || s.History.Tip().Header.Holders > 0 {
 		t.Error("a late renewal has brought the lease back")
 	}
 }

@@ -153,7 +153,7 @@ func TestOnlyTrueDirectoriesAreGivenAsAncestors(t *testing.T) {
 		got := s.bob.CachedDir(fx.Path(path))
 		if (got != nil) != want {
 			t.Errorf("%q: got %v", path, got)
-		} else if want && got.Found[0].Entry.ID != s.Tip().State.Query(new(merkle.Walk), &format.Query{Path: fx.Path(path)}).Entry.ID {
+		} else if want && got.Found[0].Entry.ID != s.History.Tip().State.Query(new(merkle.Walk), &format.Query{Path: fx.Path(path)}).Entry.ID {
 			t.Errorf("%q is given as another directory", path)
 		}
 	}

@@ -41,7 +41,7 @@ func TestANoteFromABranchThatLostIsNotConsistent(t *testing.T) {
 	colleague.Finish()
 
 	settings := team.Policy.Settings
-	settings.Generation, settings.Resume = 1, s.Head(s.Size())
+	settings.Generation, settings.Resume = 1, s.History.Head(s.Size())
 	s.amend(format.Edits{Settings: &settings})
 	s.serve(func() {
 		if v, err := s.bob.Compare(s.ctx, noteOf(colleague)); v != verify.Unproven || !errors.Is(err, verify.ErrStaleNote) {

@@ -41,7 +41,7 @@ func pinnedStage(t *testing.T) (*stage, *wire.Conn) {
 func (s *stage) wantRelease(conn *wire.Conn) {
 	s.t.Helper()
 	release := nextRelease(conn)
-	if release.View != s.Head(s.Size()) || len(release.Queries) > 0 {
+	if release.View != s.History.Head(s.Size()) || len(release.Queries) > 0 {
 		s.t.Errorf("at size %d, the release has a view of %d, and %d queries", s.Size(), release.View.Size, len(release.Queries))
 	}
 	if !team.Keys[bob].Public().Signed(format.StructureClaim(team.Policy.FS, release.Hash()), release.Signature) {
@@ -89,7 +89,7 @@ func TestADeviceEndsItsPins(t *testing.T) {
 func TestAReadsViewIsOnDisk(t *testing.T) {
 	s := newStage(t)
 	fx.Must(s.read(s.ctx, leasedStat("")))
-	synced := s.Head(s.Size())
+	synced := s.History.Head(s.Size())
 	wantView := func(when string) {
 		go s.bob.Read(SealFirst(s.ctx, false), leasedStat(""))
 		if _, op := s.awaitRead(); op.View != synced {
@@ -118,7 +118,7 @@ func TestNoReleaseWhileAnAnswerIsAwaited(t *testing.T) {
 		}
 	})
 	s.answerFirstRequest(false)
-	for nextRelease(conn).View != s.Head(s.Size()) { // one may have gone before the read
+	for nextRelease(conn).View != s.History.Head(s.Size()) { // one may have gone before the read
 	}
 }
 

@@ -126,23 +126,23 @@ func (s *stage) past(kind wire.Kind, request []byte) (codec.Value, error) {
 	decodes := func(v codec.Value) bool { return codec.Decode(request, v) == nil }
 	switch {
 	case kind == wire.CallConsistency && decodes(&r):
-		return s.ConsistencyProof(r.From, r.To), nil
+		return s.History.ConsistencyProof(r.From, r.To), nil
 	case kind == wire.CallPolicy && decodes(&r):
-		return new(wire.Amendments(s.Amendments(r.From, r.To))), nil
+		return new(wire.Amendments(s.History.Amendments(r.From, r.To))), nil
 	case kind == wire.CallStatus:
 		return new(wire.NodeStatus), nil
 	case kind == wire.CallHorizon && decodes(&r):
-		return s.HorizonProof(r.To)
+		return s.Archive().HorizonProof(r.To)
 	case kind == wire.CallExcerpt && decodes(&records):
-		return s.Excerpt(records.From, records.To, records.Head)
+		return s.Archive().Excerpt(records.From, records.To, records.Head)
 	case kind == wire.CallRecords && decodes(&records):
-		return s.Records(records.From, records.To, records.Head)
+		return s.Past.Records(records.From, records.To, records.Head)
 	case kind == wire.CallOldState && decodes(&look):
-		return s.OldState(look.At, look.Head, look.Queries)
+		return s.Archive().OldState(look.At, look.Head, look.Queries)
 	case kind == wire.CallCompare && decodes(&compare):
-		return s.Compare(compare.At, compare.Head, compare.Dir, compare.After)
+		return s.Archive().Compare(compare.At, compare.Head, compare.Dir, compare.After)
 	case kind == wire.CallTrace && decodes(&trace):
-		return s.Trace(trace.At, trace.Head, trace.Path)
+		return s.Archive().Trace(trace.At, trace.Head, trace.Path)
 	}
 	return nil, errors.New("unexpected call")
 }
@@ -296,7 +296,7 @@ func (s *stage) wait(p *PendingUpdate) (saved SaveResult, err error) {
 }
 
 func (s *stage) exists(path string) bool {
-	return s.Tip().State.Query(new(merkle.Walk), &format.Query{Path: fx.Path(path)}).Status == format.OK
+	return s.History.Tip().State.Query(new(merkle.Walk), &format.Query{Path: fx.Path(path)}).Status == format.OK
 }
 
 func noteOf(c *verify.Client) string { return FormatNote(c.Note(team.Policy.FS)) }

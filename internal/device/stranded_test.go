@@ -20,7 +20,7 @@ func TestALostPickStrandsTheDevice(t *testing.T) {
 
 func TestAChosenHeadExcusesOnlyTheLostPicksBeforeIt(t *testing.T) {
 	s := pickingStage(t)
-	chosen := s.Head(s.Size() - 3)
+	chosen := s.History.Head(s.Size() - 3)
 	s.bob.Trust(chosen)
 	s.withholdExcerpts(wire.ErrLost)
 	s.jump()
@@ -31,7 +31,7 @@ func TestAChosenHeadExcusesOnlyTheLostPicksBeforeIt(t *testing.T) {
 
 func TestOnlyTheTrustedHeadNeedsNoVouch(t *testing.T) {
 	s := pickingStage(t)
-	trusted := s.Head(s.Size() - 3)
+	trusted := s.History.Head(s.Size() - 3)
 	s.locked(func(d *Device) { d.verifier.Trusted = &trusted })
 	jumpTo := func(size uint64) error {
 		c, _ := s.view()
@@ -51,7 +51,7 @@ func TestOnlyTheTrustedHeadNeedsNoVouch(t *testing.T) {
 func TestADeviceThatHasWorkedTrustsNoHeadByItself(t *testing.T) {
 	s := pickingStage(t)
 	s.locked(func(d *Device) {
-		d.session.chosenHead = s.Head(s.Size())
+		d.session.chosenHead = s.History.Head(s.Size())
 		d.verifier.Settled = 1
 		if d.session.meetLoss(); d.verifier.Trusted != nil || d.failAllErr != ErrStranded {
 			t.Errorf("it trusts %v, and has failed with %v", d.verifier.Trusted, d.failAllErr)

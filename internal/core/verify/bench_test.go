@@ -38,8 +38,8 @@ func (w *peak) path() string { return fmt.Sprint(w.random.IntN(100), "/", w.rand
 
 func (w *peak) sign(by format.DeviceID, changes ...format.Change) *verify.Op {
 	s := fx.Update(w.team.Policy, changes...)
-	s.Device, s.View, s.Prev = by, w.Head(w.Size()), w.last[by]
-	s.Counter = w.Tip().State.Vector.At(by.Slot()) + 1
+	s.Device, s.View, s.Prev = by, w.History.Head(w.Size()), w.last[by]
+	s.Counter = w.History.Tip().State.Vector.At(by.Slot()) + 1
 	w.last[by] = s.Hash()
 	s.Signature = w.team.Keys[by].Sign(format.StructureClaim(w.team.Policy.FS, w.last[by]))
 	return &verify.Op{Structure: s, Hash: w.last[by]}

@@ -102,7 +102,7 @@ func TestTheTableOfCopiesFollowsTheVector(t *testing.T) {
 		want := format.CopyTable{{Device: bob, Copy: homes[0].Copy}, {Device: oscar, Copy: homes[1].Copy}}
 		for _, restart := range []bool{false, true} {
 			if restart { // the node then sends whole vectors
-				fx.Must(0, s.Checkpoint(func() error { return nil }))
+				fx.Must(0, s.Saver.Checkpoint(func() error { return nil }))
 				s.Restart()
 			}
 			c := *a
@@ -131,7 +131,7 @@ func TestAnUpdateIsDroppedOnlyOnProof(t *testing.T) {
 	s.OrderOps(saved)
 	s.work(twin, 2)
 	rival := func(d format.DeviceID, counter uint32) *proof.Competing {
-		e, i, _ := s.Find(d, counter)
+		e, i, _ := s.Past.Find(d, counter)
 		return &proof.Competing{Counted: e.Counted[i], Epoch: e.Header.Number, Inclusion: e.List.Prove(format.InclusionProof{}, i)}
 	}
 	lost := early.SignCounted(seal)
@@ -255,9 +255,9 @@ func TestOnlyTheLatestsCounterIsDroppedWithoutALaterRival(t *testing.T) {
 	second := b.SignCounted(seal)
 	s.work(twin, 2)
 	reply := s.replay(b)
-	e, i, _ := s.Find(bob, 1)
+	e, i, _ := s.Past.Find(bob, 1)
 	reply.Competing = &proof.Competing{Counted: e.Counted[i], Epoch: e.Header.Number, Inclusion: e.List.Prove(format.InclusionProof{}, i)}
-	reply.OldHeaders = []proof.HeaderProof{fx.Must(s.HeaderProof(e.Header.Number, s.Size()))}
+	reply.OldHeaders = []proof.HeaderProof{fx.Must(s.Past.HeaderProof(e.Header.Number, s.Size()))}
 	got := s.accept(b, reply)
 	if !slices.Equal(got.Unknown, []*verify.Op{first}) || !slices.Equal(got.Dropped, []*verify.Op{second}) {
 		t.Errorf("with an earlier structure as the rival: %+v", got)

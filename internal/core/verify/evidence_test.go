@@ -21,16 +21,16 @@ func TestAuditTakesOnlyTheSignedHistory(t *testing.T) {
 	s, a := newScene(t), team.Client(alice)
 	s.save(a, fx.Write("f", 1))
 	s.save(a, fx.Write("f", 2))
-	signed, epochs := s.Signed(3), []proof.Epoch{*sent(fx.Must(s.Replay(1)))}
-	if err := fromGenesis().Audit(epochs, s.ConsistencyProof(2, 3), &signed); err != nil {
+	signed, epochs := s.Signed(3), []proof.Epoch{*sent(fx.Must(s.Past.Replay(1)))}
+	if err := fromGenesis().Audit(epochs, s.History.ConsistencyProof(2, 3), &signed); err != nil {
 		t.Fatal(err)
 	}
-	wantProofError(t, fromGenesis().Audit(nil, s.ConsistencyProof(1, 3), &signed))
+	wantProofError(t, fromGenesis().Audit(nil, s.History.ConsistencyProof(1, 3), &signed))
 	blind := []proof.Epoch{{Header: epochs[0].Header}}
-	wantProofError(t, fromGenesis().Audit(blind, s.ConsistencyProof(2, 3), &signed))
+	wantProofError(t, fromGenesis().Audit(blind, s.History.ConsistencyProof(2, 3), &signed))
 	epochs[0].Header.Files[0]++
-	wantProofError(t, fromGenesis().Audit(epochs, s.ConsistencyProof(2, 3), &signed))
-	made := &proof.Consistency{Frontier: s.Frontier(1), After: s.ConsistencyPath(2, 3)}
+	wantProofError(t, fromGenesis().Audit(epochs, s.History.ConsistencyProof(2, 3), &signed))
+	made := &proof.Consistency{Frontier: s.History.Frontier(1), After: s.History.ConsistencyPath(2, 3)}
 	made.Append(&epochs[0].Header)
 	wantProofError(t, fromGenesis().Audit(epochs, made, &signed))
 }
@@ -38,9 +38,9 @@ func TestAuditTakesOnlyTheSignedHistory(t *testing.T) {
 func TestEvidenceNamesOnlyThoseWhoSigned(t *testing.T) {
 	s := newScene(t)
 	s.save(team.Client(alice), fx.Write("f", 1))
-	epochs := []proof.Epoch{*sent(fx.Must(s.Replay(1)))}
+	epochs := []proof.Epoch{*sent(fx.Must(s.Past.Replay(1)))}
 	epochs[0].Header.Files[0]++
-	line, next := s.Frontier(1), format.Header{Number: 2}
+	line, next := s.History.Frontier(1), format.Header{Number: 2}
 	line.Append(&epochs[0].Header)
 	signed, ahead := format.Checkpoint{Before: line, Header: next}, []format.Hash{next.Leaf()}
 	signed.Signature = signHead(signed.Head(), 0)
@@ -54,8 +54,8 @@ func TestEvidenceNamesOnlyThoseWhoSigned(t *testing.T) {
 	alarm.Evidence.FalseEpoch.Vouches = []proof.VouchProof{
 		{Vouch: team.Vouch(mallory, line.Head())},
 		{Vouch: later, After: ahead},
-		{Vouch: team.Vouch(bob, s.Head(2))},   // for the true history
-		{Vouch: team.Vouch(alice, s.Head(1))}, // for what came before
+		{Vouch: team.Vouch(bob, s.History.Head(2))},   // for the true history
+		{Vouch: team.Vouch(alice, s.History.Head(1))}, // for what came before
 		{Vouch: format.Vouch{Device: 99, Size: 2}},
 		{Vouch: team.Vouch(mallory2, line.Head()), After: ahead},
 		{Vouch: team.Vouch(mallory2, format.Head{Size: 9, Root: line.Head().Root})},

@@ -59,22 +59,22 @@ func (x *trial) try(t *testing.T, s scene, data []byte) bool {
 		wantProofError(t, err)
 		return false
 	}
-	if !s.Contains(c.Head.Head()) || !s.Contains(c.Newest().Head()) || !c.Window.Header.HasTally(c.Window.Tally) {
+	if !s.History.Contains(c.Head.Head()) || !s.History.Contains(c.Newest().Head()) || !c.Window.Header.HasTally(c.Window.Tally) {
 		t.Fatal("a false head or tally was accepted")
 	}
-	if c.Policy.Hash != c.Head.Header.Policy || c.VectorCheckpoint.Vector.Hash() != fx.Must(s.Header(c.VectorCheckpoint.Size()-1)).Vector {
+	if c.Policy.Hash != c.Head.Header.Policy || c.VectorCheckpoint.Vector.Hash() != fx.Must(s.Past.Header(c.VectorCheckpoint.Size()-1)).Vector {
 		t.Fatal("a false policy or vector was accepted")
 	}
 	truth := s.state(c.Size())
 	for _, r := range a.Reads {
 		for i, found := range r.Answers {
-			if !reflect.DeepEqual(found, fx.Must(s.View(a.At.Size)).Query(new(merkle.Walk), &x.reads[r.ID].Queries[i])) {
+			if !reflect.DeepEqual(found, fx.Must(s.Past.View(a.At.Size)).Query(new(merkle.Walk), &x.reads[r.ID].Queries[i])) {
 				t.Fatalf("a false answer was accepted: %+v", found)
 			}
 		}
 	}
 	for _, save := range a.Saves {
-		e, i, _ := s.Find(c.Device, save.Op.Counter)
+		e, i, _ := s.Past.Find(c.Device, save.Op.Counter)
 		if n := e.Counted[i]; n.Structure.Hash() != save.Op.Hash || n.Result != save.Result || e.Header.Number != save.Epoch {
 			t.Fatalf("a false result was accepted: %+v", save)
 		}
@@ -138,8 +138,8 @@ func FuzzArchive(f *testing.F) {
 	}
 	var want []any
 	for n, good := range []codec.Value{
-		fx.Must(s.OldState(5, 8, queries)), fx.Must(s.Trace(5, 8, path)), fx.Must(s.Compare(sizes, 8, nil, nil)),
-		fx.Must(s.Records(4, 5, 8)), s.Divergence(head),
+		fx.Must(s.Archive().OldState(5, 8, queries)), fx.Must(s.Archive().Trace(5, 8, path)), fx.Must(s.Archive().Compare(sizes, 8, nil, nil)),
+		fx.Must(s.Past.Records(4, 5, 8)), s.Divergence(head),
 	} {
 		f.Add(uint8(n), codec.Encode(good))
 		want = append(want, fx.Must(checks[n](codec.Encode(good))))
@@ -190,7 +190,7 @@ func FuzzNote(f *testing.F) {
 			t.Fatal(err)
 		}
 		for _, floor := range c.PendingNotes {
-			if !s.Contains(floor.Head.Head()) {
+			if !s.History.Contains(floor.Head.Head()) {
 				t.Fatal("a false head has become a floor")
 			}
 		}

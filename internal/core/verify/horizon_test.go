@@ -29,7 +29,7 @@ func aged(t *testing.T) (scene, *verify.Client) {
 // marks are devices' word that the history of size 3 was there at noon.
 func (s scene) marks(by ...format.DeviceID) (marks proof.TimeAttestations) {
 	for _, d := range by {
-		m := fx.Must(s.TimeAttestation(&format.Structure{Device: d, Op: format.OpSeal, SealedAt: noon.UnixNano(), View: s.Head(4)}, 3))
+		m := fx.Must(s.Past.TimeAttestation(&format.Structure{Device: d, Op: format.OpSeal, SealedAt: noon.UnixNano(), View: s.History.Head(4)}, 3))
 		marks = append(marks, signMark(m))
 	}
 	return marks
@@ -44,7 +44,7 @@ func TestExpiry(t *testing.T) {
 	s, a := aged(t)
 	head, later := a.Head.Head(), noon.Add(time.Hour)
 	expiry := func(size uint64, marks proof.TimeAttestations) *proof.Horizon {
-		return &proof.Horizon{HeaderProof: fx.Must(s.HeaderProof(size-1, 4)), Attestations: marks, Vector: s.state(size).Vector.Delta(), Tally: s.state(size).Tally}
+		return &proof.Horizon{HeaderProof: fx.Must(s.Past.HeaderProof(size-1, 4)), Attestations: marks, Vector: s.state(size).Vector.Delta(), Tally: s.state(size).Tally}
 	}
 	for _, marks := range []proof.TimeAttestations{s.marks(alice), s.marks(bob, oscar)} {
 		if vector, err := verify.Horizon(expiry(3, marks), head, a.Policy, later); err != nil || vector.At(alice.Slot()) != 1 {
@@ -71,7 +71,7 @@ func TestExpiry(t *testing.T) {
 		"a fork's mark":     mark(func(m *format.Structure) { m.View.Root[0]++ }),
 		"a quick head":      mark(func(m *format.Structure) { m.Unvouched = 2 }),
 		"a hidden policy": func(e *proof.Horizon) {
-			e.Attestations[0].Accepted, e.Attestations[0].ToView = nil, s.ConsistencyPath(3, 4)
+			e.Attestations[0].Accepted, e.Attestations[0].ToView = nil, s.History.ConsistencyPath(3, 4)
 		},
 		"a gap too long":    func(e *proof.Horizon) { e.Attestations[0].Accepted.Gap = []format.Hash{{}} },
 		"a mark too new":    mark(func(m *format.Structure) { m.SealedAt++ }),
@@ -124,7 +124,7 @@ func TestActiveDeviceSkipsNothing(t *testing.T) {
 	s.amend(a, format.Edits{}) // which has no time
 	s.Order(nil)
 	jump := s.Answer(a, s.Vouched(s.Size()), 0, nil)
-	jump.Attestations = proof.TimeAttestations{signMark(proof.TimeAttestation{Structure: format.Structure{Op: format.OpSeal, View: s.Head(s.Size())}})}
+	jump.Attestations = proof.TimeAttestations{signMark(proof.TimeAttestation{Structure: format.Structure{Op: format.OpSeal, View: s.History.Head(s.Size())}})}
 	s.reject(a, jump)
 	a.Now = a.Now.Add(time.Hour)
 	s.accept(a, jump)

@@ -38,7 +38,7 @@ func TestAJobsNoteProvesItsForkOnceItIsCountersigned(t *testing.T) {
 	job, reader := jobTeam.JobClient(grant, "job"), jobTeam.Client(alice)
 	s.save(job, fx.Write("f", 1))
 	s.do(job, seal)
-	if tally := s.Tip().State.Tally; tally.Seen.At(job.Device) != 0 || len(s.PinsOf(job.Device)) > 0 {
+	if tally := s.History.Tip().State.Tally; tally.Seen.At(job.Device) != 0 || len(s.Writer.PinsOf(job.Device)) > 0 {
 		t.Fatal("the job is in the tally")
 	}
 	for range 10 {
@@ -104,7 +104,7 @@ func TestAJobLearnsThatItsSlotWasTaken(t *testing.T) {
 	loser.SignCounted(fx.Update(loser.Policy, fx.Write("late", 1)))
 	s.save(winner, fx.Write("f", 1))
 	s.save(winner, fx.Write("f", 2))
-	if err := s.Checkpoint(func() error { return nil }); err != nil {
+	if err := s.Saver.Checkpoint(func() error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	s.Restart()
@@ -139,7 +139,7 @@ func TestAJobStartsFromItsTokensHead(t *testing.T) {
 	older := s.fork(s.Size())
 	s.save(maker, fx.Write("f", 1))
 	job := jobTeam.JobClient(grant, "job")
-	job.DurableState = fx.Must(verify.NewJobState(jobTeam.Policy.FS, &maker.Head, s.Amendments(0, 1)))
+	job.DurableState = fx.Must(verify.NewJobState(jobTeam.Policy.FS, &maker.Head, s.History.Amendments(0, 1)))
 	if verdict, err := compareJobs(maker, job); verdict == verify.Forked || err != nil {
 		t.Fatalf("before its first reply, %v: %v", verdict, err)
 	}

@@ -66,7 +66,7 @@ func TestNotesOnOneHistory(t *testing.T) {
 	exchange(t, a, b, verify.Consistent)
 	for _, c := range []*verify.Client{a, b} {
 		for s.do(c, seal); len(c.PendingNotes) > 0; {
-			if c.DropStalePendingNote() || c.ConfirmPendingNote(&c.Head, s.ConsistencyProof(c.PendingNotes[0].Head.Header.Number+1, c.Size())) != nil {
+			if c.DropStalePendingNote() || c.ConfirmPendingNote(&c.Head, s.History.ConsistencyProof(c.PendingNotes[0].Head.Header.Number+1, c.Size())) != nil {
 				t.Fatal("a floor on this history does not pass")
 			}
 		}
@@ -107,9 +107,9 @@ func TestFloorCatchesWhatNotesCannot(t *testing.T) {
 			t.Fatal(verdict)
 		}
 	}
-	wantProofError(t, b.ConfirmPendingNote(&b.Head, right.ConsistencyProof(2, 4)))
-	wantProofError(t, b.ConfirmPendingNote(&b.Head, left.ConsistencyProof(3, 3)))
-	wantAlarm(t, b.ConfirmPendingNote(&b.Head, right.ConsistencyProof(3, 4)))
+	wantProofError(t, b.ConfirmPendingNote(&b.Head, right.History.ConsistencyProof(2, 4)))
+	wantProofError(t, b.ConfirmPendingNote(&b.Head, left.History.ConsistencyProof(3, 3)))
+	wantAlarm(t, b.ConfirmPendingNote(&b.Head, right.History.ConsistencyProof(3, 4)))
 	floor := a.PendingNotes[0].Head
 	wantAlarm(t, a.CheckDivergence(&floor, left.fork(2).Divergence(floor.Head())))
 }
@@ -119,12 +119,12 @@ func TestFloorComparesVectors(t *testing.T) {
 	s.save(a, fx.Write("f", 1))
 	exchange(t, a, b, verify.Consistent)
 	s.accept(b, bare(s.jump(b)))
-	wantProofError(t, b.ConfirmPendingNote(&b.Head, s.ConsistencyProof(2, 2))) // its vector is not that new
+	wantProofError(t, b.ConfirmPendingNote(&b.Head, s.History.ConsistencyProof(2, 2))) // its vector is not that new
 	undone := s.state(1)
 	undone.Vector = format.VectorOf(1)
 	r := forge(b, undone, nil)
 	s.accept(b, r)
-	wantAlarm(t, b.ConfirmPendingNote(&b.Head, &proof.Consistency{Frontier: s.Frontier(2), After: []format.Hash{r.Steps[0].Header.Leaf()}}))
+	wantAlarm(t, b.ConfirmPendingNote(&b.Head, &proof.Consistency{Frontier: s.History.Frontier(2), After: []format.Hash{r.Steps[0].Header.Leaf()}}))
 }
 
 func TestNoteCannotFrameTheServers(t *testing.T) {
@@ -142,7 +142,7 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 		"a made-up standing":  {verify.ErrBadNote, func(n *verify.Note) { n.VectorCheckpoint.Header.Files[0]++ }},
 		"a made-up vector":    {verify.ErrBadNote, func(n *verify.Note) { n.VectorCheckpoint.Vector.Add(0, 1) }},
 		"a vector too new":    {verify.ErrBadNote, func(n *verify.Note) { n.Head = s.Signed(2) }},
-		"a made-up pin":       {verify.ErrBadNote, func(n *verify.Note) { n.Window.Tally.Pins = n.Window.Tally.Pins.With(s.Head(1)) }},
+		"a made-up pin":       {verify.ErrBadNote, func(n *verify.Note) { n.Window.Tally.Pins = n.Window.Tally.Pins.With(s.History.Head(1)) }},
 		"a made-up seen size": {verify.ErrBadNote, func(n *verify.Note) { n.Window.Tally.Seen = format.Seen{} }},
 		"a made-up window":    {verify.ErrBadNote, func(n *verify.Note) { n.Window.Header.Files[0]++ }},
 		"a made-up summary":   {verify.ErrBadNote, func(n *verify.Note) { n.Window.Summaries = []format.Summary{{}} }},
@@ -174,7 +174,7 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 	if a.PendingNotes[0].VectorCheckpoint.Vector.Len() > 0 {
 		t.Error("a floor keeps a vector that nobody signed")
 	}
-	if err := a.ConfirmPendingNote(&a.Head, s.ConsistencyProof(3, 4)); err != nil {
+	if err := a.ConfirmPendingNote(&a.Head, s.History.ConsistencyProof(3, 4)); err != nil {
 		t.Error(err)
 	}
 	garbled := codec.Encode(&n.VectorCheckpoint)
@@ -265,13 +265,13 @@ func TestDiverged(t *testing.T) {
 
 	// Anyone can have a probe ordered in a true history, but only later.
 	left.Order(nil, a.Head.Head().Probe())
-	late, early := fx.Must(left.HeaderProof(5, 6)), fx.Must(left.HeaderProof(2, 6))
+	late, early := fx.Must(left.Past.HeaderProof(5, 6)), fx.Must(left.Past.HeaderProof(2, 6))
 	planted := early
 	planted.Header.Tickets = a.Head.Head().Probe()
 	unsigned, honest := *rewritten, left.Signed(6)
 	unsigned.Head.Signature[0]++
 	for _, d := range []proof.Divergence{
-		unsigned, {Head: honest}, {Head: honest, Consistency: left.ConsistencyProof(5, 6)}, {Head: honest, Consistency: left.ConsistencyProof(4, 6)},
+		unsigned, {Head: honest}, {Head: honest, Consistency: left.History.ConsistencyProof(5, 6)}, {Head: honest, Consistency: left.History.ConsistencyProof(4, 6)},
 		{Head: honest, Consistency: rewritten.Consistency}, {Head: honest, Probed: &late}, {Head: honest, Probed: &early}, {Head: honest, Probed: &planted},
 	} {
 		wantProofError(t, a.CheckDivergence(&a.Head, &d))

@@ -34,7 +34,7 @@ func TestTrace(t *testing.T) {
 	head, path := a.Head.Head(), fx.Path("d/f")
 	var sizes []uint64
 	for at := head.Size; at > 1; {
-		traced := fx.Must(verify.Trace(sent(fx.Must(s.Trace(at, head.Size, path))), head, at, founding, path))
+		traced := fx.Must(verify.Trace(sent(fx.Must(s.Archive().Trace(at, head.Size, path))), head, at, founding, path))
 		for _, r := range slices.Backward(traced.Revisions) {
 			if sizes = append(sizes, 0); r.Child != nil {
 				sizes[len(sizes)-1] = r.Child.Entry.Content.Size
@@ -45,11 +45,11 @@ func TestTrace(t *testing.T) {
 	if want := []uint64{4, 0, 4, 3, 2, 1}; !slices.Equal(sizes, want) {
 		t.Fatalf("got %v, want %v", sizes, want)
 	}
-	if traced := fx.Must(verify.Trace(fx.Must(s.Trace(8, 8, fx.Path("g/x"))), head, 8, founding, fx.Path("g/x"))); traced.Empty || traced.Before.Child != nil || len(traced.Revisions) > 0 {
+	if traced := fx.Must(verify.Trace(fx.Must(s.Archive().Trace(8, 8, fx.Path("g/x"))), head, 8, founding, fx.Path("g/x"))); traced.Empty || traced.Before.Child != nil || len(traced.Revisions) > 0 {
 		t.Errorf("below a file: %+v", traced)
 	}
 
-	trace := func(at uint64) *proof.Trace { return sent(fx.Must(s.Trace(at, 8, path))) }
+	trace := func(at uint64) *proof.Trace { return sent(fx.Must(s.Archive().Trace(at, 8, path))) }
 	then := func(tr *proof.Trace, at uint64) {
 		old := trace(at)
 		tr.Then, tr.Epoch, tr.Counted = old.Then, old.Epoch, old.Counted
@@ -66,7 +66,7 @@ func TestTrace(t *testing.T) {
 		"a move left out":        {8, func(tr *proof.Trace) { then(tr, 5) }},
 		"no witness of nothing":  {6, func(tr *proof.Trace) { tr.Now.Files = nil; tr.Then = tr.Now; tr.Epoch = nil }},
 		"a start after the end":  {2, func(tr *proof.Trace) { tr.Then, tr.Epoch = trace(3).Now, nil }},
-		"an epoch out of place":  {2, func(tr *proof.Trace) { past := fx.Must(s.HeaderProof(0, 8)); tr.Epoch, tr.Counted = &past, nil }},
+		"an epoch out of place":  {2, func(tr *proof.Trace) { past := fx.Must(s.Past.HeaderProof(0, 8)); tr.Epoch, tr.Counted = &past, nil }},
 		"a part of the witness":  {5, func(tr *proof.Trace) { tr.Then = trace(4).Now }},
 		"no change, though some": {4, func(tr *proof.Trace) { tr.Epoch = nil }},
 	} {
@@ -84,9 +84,9 @@ func TestTraceTakesOnlyTheNextEpoch(t *testing.T) {
 	s.save(a, fx.Write("f", 1))
 	s.Order(nil)
 	s.Order(nil)
-	queries, later := []format.Query{{Path: path}}, fx.Must(s.HeaderProof(3, 4))
-	tr := &proof.Trace{Now: *fx.Must(s.OldState(4, 4, queries)), Then: *fx.Must(s.OldState(2, 4, queries)), Epoch: &later}
-	_, err := verify.Trace(tr, s.Head(4), 4, founding, path)
+	queries, later := []format.Query{{Path: path}}, fx.Must(s.Past.HeaderProof(3, 4))
+	tr := &proof.Trace{Now: *fx.Must(s.Archive().OldState(4, 4, queries)), Then: *fx.Must(s.Archive().OldState(2, 4, queries)), Epoch: &later}
+	_, err := verify.Trace(tr, s.History.Head(4), 4, founding, path)
 	wantProofError(t, err)
 }
 
@@ -99,7 +99,7 @@ func TestTraceThroughAnAmendment(t *testing.T) {
 	opened := team.Amendment(before, alice, format.Edits{Rules: team.Policy.Rules})
 	s.OrderOps(a.SignCounted(format.Structure{Op: format.OpAmend, Amendment: opened}), a.SignCounted(fx.Update(before, fx.Write("f", 1))))
 	s.sync(a)
-	if traced, err := verify.Trace(fx.Must(s.Trace(3, 3, path)), a.Head.Head(), 3, [2]*state.Policy{before, a.Policy}, path); err != nil || len(traced.Revisions) != 1 {
+	if traced, err := verify.Trace(fx.Must(s.Archive().Trace(3, 3, path)), a.Head.Head(), 3, [2]*state.Policy{before, a.Policy}, path); err != nil || len(traced.Revisions) != 1 {
 		t.Errorf("got %+v, %v", traced, err)
 	}
 }
@@ -119,13 +119,13 @@ func TestTraceOfAFalseEpoch(t *testing.T) {
 	} {
 		s, a := newScene(t), team.Client(alice)
 		s.save(a, fx.Write("f", 1), fx.Write("g", 1))
-		tr, e := sent(fx.Must(s.Trace(2, 2, path))), sent(fx.Must(s.Replay(1)))
+		tr, e := sent(fx.Must(s.Archive().Trace(2, 2, path))), sent(fx.Must(s.Past.Replay(1)))
 		if spoil(e); name == "another tree" {
 			first := &e.Counted[0].Structure
 			first.Signature = a.Key.Sign(format.StructureClaim(fs, first.Hash()))
 		}
 		recount(e)
-		line := s.Frontier(1)
+		line := s.History.Frontier(1)
 		line.Append(&e.Header)
 		tr.Now.Header, tr.Epoch.Header, tr.Counted, tr.Then.After = e.Header, e.Header, e.Counted, []format.Hash{e.Header.Leaf()}
 		_, err := verify.Trace(tr, line.Head(), 2, founding, path)
@@ -136,7 +136,7 @@ func TestTraceOfAFalseEpoch(t *testing.T) {
 func TestRecords(t *testing.T) {
 	s, a := told(t)
 	head := a.Head.Head()
-	records := func(from, to uint64) *proof.Records { return sent(fx.Must(s.Records(from, to, 8))) }
+	records := func(from, to uint64) *proof.Records { return sent(fx.Must(s.Past.Records(from, to, 8))) }
 	if err := verify.Records(records(2, 6), head, 2, 6); err != nil {
 		t.Fatal(err)
 	}
@@ -175,13 +175,13 @@ func TestCompareStates(t *testing.T) {
 	}
 	s.save(a, changes...)
 	head, sizes := a.Head.Head(), [2]uint64{1, 2}
-	good := fx.Must(s.Compare(sizes, 2, nil, nil))
+	good := fx.Must(s.Archive().Compare(sizes, 2, nil, nil))
 	page, more, err := verify.Compare(good, head, sizes, founding, nil, nil)
 	if err != nil || !more {
 		t.Fatalf("%d differences, %v", len(page), err)
 	}
 	after := &page[len(page)-1][1].Tag
-	if rest, more, err := verify.Compare(fx.Must(s.Compare(sizes, 2, nil, after)), head, sizes, founding, nil, after); err != nil || more || len(page)+len(rest) != 600 {
+	if rest, more, err := verify.Compare(fx.Must(s.Archive().Compare(sizes, 2, nil, after)), head, sizes, founding, nil, after); err != nil || more || len(page)+len(rest) != 600 {
 		t.Fatalf("%d more, %v", len(rest), err)
 	}
 	_, _, err = verify.Compare(good, head, sizes, founding, nil, after)

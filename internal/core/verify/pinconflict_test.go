@@ -78,7 +78,7 @@ func TestPinConflictsThatProveNothing(t *testing.T) {
 func TestAReleaseIsCheckedLikeAStructure(t *testing.T) {
 	for name, spoil := range map[string]func(op *verify.Op, right scene){
 		"a view on the other side": func(*verify.Op, scene) {},
-		"a forged signature":       func(op *verify.Op, right scene) { op.View = right.Head(op.View.Size) },
+		"a forged signature":       func(op *verify.Op, right scene) { op.View = right.History.Head(op.View.Size) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, right, a, b := forked(t)
@@ -122,7 +122,7 @@ func TestReplayHoldsAHeaderToTheRulesOfPins(t *testing.T) {
 func TestAnEpochOfTheOldFormAfterPinsIsFalse(t *testing.T) {
 	s := newScene(t)
 	s.Order(nil)
-	r := verify.Replayer{Before: s.Frontier(1), Header: s.Tip().Header, Policy: team.Policy}
+	r := verify.Replayer{Before: s.History.Frontier(1), Header: s.History.Tip().Header, Policy: team.Policy}
 	old := format.Header{Number: 2, Policy: team.Policy.Hash}
 	if err := r.Replay(&proof.Epoch{Header: old}); !errors.Is(err, verify.ErrFalseEpoch) {
 		t.Error("the replay gives", err)

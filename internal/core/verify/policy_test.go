@@ -83,9 +83,9 @@ func TestAMarkUnderAnotherPolicyDatesNothing(t *testing.T) {
 	s, a := aged(t)
 	policy := a.Policy
 	s.amend(a, format.Edits{})
-	seal := format.Structure{Device: alice, Op: format.OpSeal, SealedAt: noon.UnixNano(), View: s.Head(s.Size())}
-	e := &proof.Horizon{HeaderProof: fx.Must(s.HeaderProof(2, s.Size())), Vector: s.state(3).Vector.Delta()}
-	e.Attestations = proof.TimeAttestations{signMark(fx.Must(s.TimeAttestation(&seal, 3)))}
+	seal := format.Structure{Device: alice, Op: format.OpSeal, SealedAt: noon.UnixNano(), View: s.History.Head(s.Size())}
+	e := &proof.Horizon{HeaderProof: fx.Must(s.Past.HeaderProof(2, s.Size())), Vector: s.state(3).Vector.Delta()}
+	e.Attestations = proof.TimeAttestations{signMark(fx.Must(s.Past.TimeAttestation(&seal, 3)))}
 	_, err := verify.Horizon(e, a.Head.Head(), policy, noon.Add(time.Hour))
 	wantProofError(t, err)
 }
@@ -116,11 +116,11 @@ func (s scene) wantPolicyAlarm(err error) {
 	if !errors.As(err, &alarm) {
 		s.t.Fatalf("got %v, want an alarm", err)
 	}
-	alarm.Amendments = s.Amendments(0, 1)
+	alarm.Amendments = s.History.Amendments(0, 1)
 	if _, err := sent(alarm).Check(); err == nil {
 		s.t.Error("the evidence holds without the policy that it rests on")
 	}
-	alarm.Amendments = s.Amendments(0, format.MaxHistory)
+	alarm.Amendments = s.History.Amendments(0, format.MaxHistory)
 	if _, err := sent(alarm).Check(); err != nil {
 		s.t.Error(err)
 	}
@@ -155,18 +155,18 @@ func TestAFloorShowsAnAmendmentInAnotherPlace(t *testing.T) {
 	s.amend(a, format.Edits{})
 	fx.Must(b.Compare(fs, a.Note(fs)))
 
-	again := s.Amendments(1, 2)[0].At(format.Position{Epoch: 2})
+	again := s.History.Amendments(1, 2)[0].At(format.Position{Epoch: 2})
 	vector := a.VectorCheckpoint.Vector
 	h := format.Header{Number: 2, Vector: vector.Hash(), Policy: again.Hash(), Pinning: true}
-	line := s.Frontier(2)
+	line := s.History.Frontier(2)
 	line.Append(&h)
-	r := &proof.Reply{Amendments: []format.Amendment{again}, Steps: []proof.Step{{Gap: s.ConsistencyPath(1, 2), Header: h}}, Vector: vector.Delta(), Tally: new(format.TallyDelta)}
+	r := &proof.Reply{Amendments: []format.Amendment{again}, Steps: []proof.Step{{Gap: s.History.ConsistencyPath(1, 2), Header: h}}, Vector: vector.Delta(), Tally: new(format.TallyDelta)}
 	r.Signature = signHead(line.Head(), 0)
 	for _, by := range []format.DeviceID{mallory, oscar} {
 		r.Vouches = append(r.Vouches, proof.VouchProof{Vouch: team.VouchUnder(h.Policy, by, line.Head())})
 	}
 	s.accept(b, r)
-	err := b.ConfirmPendingNote(&b.Head, &proof.Consistency{Frontier: s.Frontier(2), After: []format.Hash{h.Leaf()}})
+	err := b.ConfirmPendingNote(&b.Head, &proof.Consistency{Frontier: s.History.Frontier(2), After: []format.Hash{h.Leaf()}})
 	if !errors.As(err, new(*verify.Alarm)) {
 		t.Errorf("got %v, want an alarm", err)
 	}

@@ -28,7 +28,7 @@ func TestARollbackAlarmGivesTheSizeThatItsEvidenceProves(t *testing.T) {
 		d := right.Divergence(a.Head.Head())
 		right.pad(later)
 		d.Head = right.Signed(right.Size())
-		d.Probed = new(fx.Must(right.HeaderProof(d.Probed.Header.Number, right.Size())))
+		d.Probed = new(fx.Must(right.Past.HeaderProof(d.Probed.Header.Number, right.Size())))
 		wantReason(t, a.CheckDivergence(&a.Head, d), fmt.Sprintf("a history of %d epochs, and later had only %d:", had, had-2))
 	}
 }

@@ -60,7 +60,7 @@ func (s scene) madeUpReceipt(c *verify.Client, read *verify.Op, edit func(*forma
 		Headers:   []format.Header{h},
 		Receipt:   &proof.Receipt{Epoch: h.Number, Hash: read.Hash, Signature: signHead(history.Head(), 0)},
 		Reads:     []proof.ReadReceipt{{ID: uint64(read.Nonce[0]), Epoch: h.Number}},
-		Witness:   fx.Must(s.OldState(c.Size(), s.Size(), read.Queries)).Witness,
+		Witness:   fx.Must(s.Archive().OldState(c.Size(), s.Size(), read.Queries)).Witness,
 	}
 }
 
@@ -82,12 +82,12 @@ func TestAReadIsAnsweredAtItsReceiptsBase(t *testing.T) {
 		"a false summary":       func(r *proof.Reply) { r.Summaries[0].Digest[0]++ },
 		"a false header":        func(r *proof.Reply) { r.Headers[0].Files[0]++ },
 		"a false tally":         func(r *proof.Reply) { r.Tally = new(format.TallyDelta) },
-		"the newest state":      func(r *proof.Reply) { r.Witness = fx.Must(s.OldState(5, 5, first.Queries)).Witness },
+		"the newest state":      func(r *proof.Reply) { r.Witness = fx.Must(s.Archive().OldState(5, 5, first.Queries)).Witness },
 	})
-	if got.Reads[0].Answers[0].Entry.Content.Size != 1 || got.At != s.Head(2) || b.Size() != 2 || b.Newest().Head() != s.Head(5) {
+	if got.Reads[0].Answers[0].Entry.Content.Size != 1 || got.At != s.History.Head(2) || b.Size() != 2 || b.Newest().Head() != s.History.Head(5) {
 		t.Fatalf("got %+v at %d", got, b.Size())
 	}
-	if b.Finish(); b.Sealed() || !b.HasPin() || b.SignCounted(seal).View != s.Head(5) {
+	if b.Finish(); b.Sealed() || !b.HasPin() || b.SignCounted(seal).View != s.History.Head(5) {
 		t.Error("a seal would not cover the read")
 	}
 }
@@ -96,7 +96,7 @@ func TestAReadIsAnsweredAtItsReceiptsBase(t *testing.T) {
 func TestADeviceThatHasReplayedFurtherStillReadsAtTheBase(t *testing.T) {
 	s, _, b := laggingScene(t)
 	s.sync(b)
-	if got := s.readAtBase(b, stat("d/g")); got.Reads[0].Answers[0].Entry.Content.Size != 1 || got.At != s.Head(2) || b.Base() != 2 {
+	if got := s.readAtBase(b, stat("d/g")); got.Reads[0].Answers[0].Entry.Content.Size != 1 || got.At != s.History.Head(2) || b.Base() != 2 {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -164,8 +164,8 @@ func TestABaseCannotGoBackBehindAFinishedSave(t *testing.T) {
 	s.Ticket(a.Pending[0])
 	read := ask(b, stat("d/g"))
 	r := s.madeUpReceipt(b, read, func(h *format.Header) { h.Number, h.Lag = 4, 3 })
-	r.Summaries = []format.Summary{new(fx.Must(s.Header(2))).Summary(), s.Tip().Header.Summary(), r.Summaries[0]}
-	history := s.Frontier(4)
+	r.Summaries = []format.Summary{new(fx.Must(s.Past.Header(2))).Summary(), s.History.Tip().Header.Summary(), r.Summaries[0]}
+	history := s.History.Frontier(4)
 	history.Append(&r.Headers[0])
 	r.Receipt.Signature = signHead(history.Head(), 0)
 	s.reject(b, r)
@@ -179,7 +179,7 @@ func TestAReceiptNeverShrinks(t *testing.T) {
 	old.Summaries = nil
 	s.readAtBase(b, stat("d/f"))
 	s.reject(b, old)
-	if got := s.accept(b, s.atBase(b, first)); len(got.Reads) != 1 || b.Receipt.Head() != s.Head(5) {
+	if got := s.accept(b, s.atBase(b, first)); len(got.Reads) != 1 || b.Receipt.Head() != s.History.Head(5) {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -197,10 +197,10 @@ func TestAnOldReceiptAnswersNoNewRead(t *testing.T) {
 
 	kept := s.atBase(b, read)
 	kept.Receipt = nil
-	kept.Witness = fx.Must(s.OldState(3, 5, read.Queries)).Witness
+	kept.Witness = fx.Must(s.Archive().OldState(3, 5, read.Queries)).Witness
 	s.reject(b, kept)
 	s.reject(b, &proof.Reply{
-		OldHeaders: []proof.HeaderProof{fx.Must(s.HeaderProof(1, 5))},
+		OldHeaders: []proof.HeaderProof{fx.Must(s.Past.HeaderProof(1, 5))},
 		Receipt:    &proof.Receipt{Epoch: 1, Hash: waiting.Hash, Signature: s.Signed(2).Signature},
 		Reads:      []proof.ReadReceipt{{ID: uint64(waiting.Nonce[0]), Epoch: 1}},
 		Witness:    kept.Witness,
@@ -215,7 +215,7 @@ func TestABaseBehindTheHeadIsShownAndHasItsPolicy(t *testing.T) {
 	s.Order(nil)
 	s.accept(b, s.jump(b))
 	got := s.rejectAll(b, s.atBase(b, first), spoilers{"no base": func(r *proof.Reply) { r.Headers, r.OldHeaders = nil, r.OldHeaders[1:] }})
-	if got.At != s.Head(3) || got.Reads[0].Answers[0].Entry.Content.Size != 2 {
+	if got.At != s.History.Head(3) || got.Reads[0].Answers[0].Entry.Content.Size != 2 {
 		t.Errorf("got %+v", got)
 	}
 	outdated := s.atBase(b, second)
@@ -224,7 +224,7 @@ func TestABaseBehindTheHeadIsShownAndHasItsPolicy(t *testing.T) {
 		t.Error("an epoch with an amendment is not its own base")
 	}
 	s.sync(b)
-	outdated.OldHeaders = []proof.HeaderProof{fx.Must(s.HeaderProof(2, s.Size()))}
+	outdated.OldHeaders = []proof.HeaderProof{fx.Must(s.Past.HeaderProof(2, s.Size()))}
 	s.reject(b, outdated)
 }
 
@@ -261,8 +261,8 @@ func TestAReceiptCannotHideAnAmendmentBeforeIt(t *testing.T) {
 	s.read(b, stat(""))
 	s.amend(a, format.Edits{Groups: []format.Group{{Name: "staff"}}})
 	r := s.madeUpReceipt(b, ask(b, stat("")), func(h *format.Header) { h.Number, h.Lag = 3, 1 })
-	r.Summaries = []format.Summary{s.Tip().Header.Summary(), r.Summaries[0]}
-	history := s.Frontier(3)
+	r.Summaries = []format.Summary{s.History.Tip().Header.Summary(), r.Summaries[0]}
+	history := s.History.Frontier(3)
 	history.Append(&r.Headers[0])
 	r.Receipt.Signature = signHead(history.Head(), 0)
 	s.reject(b, r)
@@ -278,12 +278,12 @@ func TestAReceiptCannotLieBeyondAResume(t *testing.T) {
 	settings := team.Policy.Settings
 	settings.Generation++
 	s.amend(a, format.Edits{Settings: &settings})
-	resumed := s.Tip().Header
+	resumed := s.History.Tip().Header
 	receiptUnder := func(policy format.Hash) *proof.Reply {
 		r := s.madeUpReceipt(b, ask(b, stat("")), func(h *format.Header) { h.Number, h.Lag, h.Policy = 3, 1, policy })
 		r.Summaries = []format.Summary{resumed.Summary(), r.Summaries[0]}
 		r.Reads = nil
-		history := s.Frontier(3)
+		history := s.History.Frontier(3)
 		history.Append(&r.Headers[0])
 		r.Receipt.Signature = signHead(history.Head(), 0)
 		return r
@@ -296,11 +296,11 @@ func TestAReceiptCannotLieBeyondAResume(t *testing.T) {
 
 func TestAReadSignsOnlyAStoredView(t *testing.T) {
 	s, _, b := laggingScene(t)
-	if ask(b, stat("")).View != s.Head(1) {
+	if ask(b, stat("")).View != s.History.Head(1) {
 		t.Error("a device with nothing on disk signs more than the genesis")
 	}
 	b.Stored = b.Newest().Head()
-	if s.readAtBase(b, stat("")); ask(b, stat("")).View != s.Head(2) {
+	if s.readAtBase(b, stat("")); ask(b, stat("")).View != s.History.Head(2) {
 		t.Error("the view is not the stored one")
 	}
 }

@@ -32,7 +32,7 @@ func TestReplay(t *testing.T) {
 		"no structures":      func(r *proof.Reply) { r.Epochs[0].Counted = nil },
 		"no views":           func(r *proof.Reply) { r.Epochs[0].Views = nil },
 		"too many views":     func(r *proof.Reply) { r.Epochs[0].Views = append(r.Epochs[0].Views, format.Hash{}) },
-		"the end for a view": func(r *proof.Reply) { r.Epochs[0].Views = []format.Hash{s.Head(4).Root} },
+		"the end for a view": func(r *proof.Reply) { r.Epochs[0].Views = []format.Hash{s.History.Head(4).Root} },
 		"false views":        func(r *proof.Reply) { r.Epochs[0].Views[0][0]++ },
 		"no files":           func(r *proof.Reply) { r.Epochs[0].Files = nil },
 		"false files":        func(r *proof.Reply) { r.Epochs[0].Files[5]++ },
@@ -41,7 +41,7 @@ func TestReplay(t *testing.T) {
 		"an unsigned lie":    func(r *proof.Reply) { r.Epochs[0].Header.Files[0]++ },
 		"a lie out of place": func(r *proof.Reply) { r.Epochs[0].Header.Files[0]++; r.Epochs[1].Header.Number++; resign(b, r) },
 	}).Vouch
-	if vouch.Base != 4 || vouch.Size != 6 || !b.Key.Public().Signed(vouch.Claim(fs, s.Head(6).Root), vouch.Signature) || b.VectorCheckpoint.Size() != 6 {
+	if vouch.Base != 4 || vouch.Size != 6 || !b.Key.Public().Signed(vouch.Claim(fs, s.History.Head(6).Root), vouch.Signature) || b.VectorCheckpoint.Size() != 6 {
 		t.Errorf("got %+v", vouch)
 	}
 }
@@ -113,7 +113,7 @@ func TestFalseEpochEvidence(t *testing.T) {
 	s.save(a, fx.Write("f", 2))
 	evidence := func() *verify.Evidence {
 		return sent(&verify.Evidence{FalseEpoch: &verify.FalseEpoch{
-			Before: s.Frontier(1), Base: fx.Must(s.Header(1)), Vector: s.state(2).Vector.Delta(), Epoch: *fx.Must(s.Replay(2)), Signed: s.Signed(3),
+			Before: s.History.Frontier(1), Base: fx.Must(s.Past.Header(1)), Vector: s.state(2).Vector.Delta(), Epoch: *fx.Must(s.Past.Replay(2)), Signed: s.Signed(3),
 		}})
 	}
 	for name, spoil := range map[string]func(*verify.FalseEpoch){

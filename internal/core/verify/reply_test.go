@@ -65,18 +65,18 @@ func TestJump(t *testing.T) {
 		"a vouch's long proof": func(r *proof.Reply) { r.Vouches[0].After = append(r.Vouches[0].After, format.Hash{}) },
 		"an old vouch":         func(r *proof.Reply) { r.Vouches[0] = proof.VouchProof{Vouch: s.Vouch(mallory, 3)} },
 		"a vouch's false size": func(r *proof.Reply) {
-			r.Vouches[0] = proof.VouchProof{Vouch: team.VouchUnder(a.Policy.Hash, mallory, format.Head{Size: 9, Root: s.Head(4).Root})}
+			r.Vouches[0] = proof.VouchProof{Vouch: team.VouchUnder(a.Policy.Hash, mallory, format.Head{Size: 9, Root: s.History.Head(4).Root})}
 		},
 		"a vouch under the old policy": func(r *proof.Reply) {
-			r.Vouches[0] = proof.VouchProof{Vouch: team.Vouch(mallory, s.Head(4))}
+			r.Vouches[0] = proof.VouchProof{Vouch: team.Vouch(mallory, s.History.Head(4))}
 		},
 		"an unsigned head":   func(r *proof.Reply) { r.Signature[0]++ },
 		"an unknown node":    func(r *proof.Reply) { r.Node++ },
-		"a new generation":   func(r *proof.Reply) { r.Signature = signHead(s.Head(4), 1) },
+		"a new generation":   func(r *proof.Reply) { r.Signature = signHead(s.History.Head(4), 1) },
 		"a malformed vector": func(r *proof.Reply) { r.Vector = []byte{0} },
 		"another vector":     func(r *proof.Reply) { r.Vector = format.VectorOf(1).Delta() },
 	})
-	if accepted.Vouch != nil || b.Head.Head() != s.Head(4) || b.VectorCheckpoint.Size() != 1 || b.Policy.Number != 1 {
+	if accepted.Vouch != nil || b.Head.Head() != s.History.Head(4) || b.VectorCheckpoint.Size() != 1 || b.Policy.Number != 1 {
 		t.Errorf("after a jump without the vector: %+v, standing at %d", accepted, b.VectorCheckpoint.Size())
 	}
 }
@@ -119,8 +119,8 @@ func TestRead(t *testing.T) {
 	good := s.jump(b, read)
 	reads := s.rejectAll(b, good, spoilers{
 		"a stale head":      func(r *proof.Reply) { id := r.Reads[0].ID; *r = *sent(old); r.Reads[0].ID = id },
-		"a stale file":      func(r *proof.Reply) { r.Witness = fx.Must(s.OldState(2, 2, read.Queries)).Witness },
-		"another file":      func(r *proof.Reply) { r.Witness = fx.Must(s.OldState(6, 6, earlier.Queries)).Witness },
+		"a stale file":      func(r *proof.Reply) { r.Witness = fx.Must(s.Archive().OldState(2, 2, read.Queries)).Witness },
+		"another file":      func(r *proof.Reply) { r.Witness = fx.Must(s.Archive().OldState(6, 6, earlier.Queries)).Witness },
 		"no witness":        func(r *proof.Reply) { r.Files = nil },
 		"an altered entry":  func(r *proof.Reply) { r.Files[len(r.Files)-1]++ },
 		"a false registry":  func(r *proof.Reply) { r.Registry = []byte{0} },
@@ -198,7 +198,7 @@ func TestRestoredHome(t *testing.T) {
 	accepted := s.rejectAll(&restored, s.jump(&restored), spoilers{
 		"no vector":          func(r *proof.Reply) { r.Vector = nil },
 		"a forged signature": func(r *proof.Reply) { r.Latest.Signature[0]++ },
-		"an earlier one":     func(r *proof.Reply) { r.Latest = &fx.Must(s.Epoch(2)).Counted[0].Structure },
+		"an earlier one":     func(r *proof.Reply) { r.Latest = &fx.Must(s.Past.Epoch(2)).Counted[0].Structure },
 		"a fork's":           func(r *proof.Reply) { r.Latest = &other.Structure },
 		"no witness":         func(r *proof.Reply) { r.HeadRegistry = nil },
 		"a false witness":    func(r *proof.Reply) { r.HeadRegistry = []byte{0} },
@@ -214,7 +214,7 @@ func TestRestoredHome(t *testing.T) {
 func TestHomeIsNotRestoredAtTheServersWill(t *testing.T) {
 	s, a := newScene(t), team.Client(alice)
 	s.save(a, fx.Write("f", 1))
-	settled := fx.Must(s.Epoch(1)).Counted[0].Structure
+	settled := fx.Must(s.Past.Epoch(1)).Counted[0].Structure
 	a.SignCounted(seal)
 	pending := a.SignCounted(seal).Structure
 	elsewhere, anothers := seal, seal
@@ -255,25 +255,25 @@ func TestArchived(t *testing.T) {
 	s.amend(a, format.Edits{})
 	s.save(a, fx.Write("f", 2))
 	head, queries := a.Head.Head(), []format.Query{stat("f")}
-	if found, err := verify.OldState(fx.Must(s.OldState(2, 4, queries)), head, 2, team.Policy, queries); err != nil || found[0].Entry.Content.Size != 1 {
+	if found, err := verify.OldState(fx.Must(s.Archive().OldState(2, 4, queries)), head, 2, team.Policy, queries); err != nil || found[0].Entry.Content.Size != 1 {
 		t.Fatalf("got %+v, %v", found, err)
 	}
 	other := s.fork(1)
 	other.save(team.Client(bob), fx.Write("f", 3))
-	blind, broken := fx.Must(s.OldState(2, 4, nil)), fx.Must(s.OldState(2, 4, queries))
+	blind, broken := fx.Must(s.Archive().OldState(2, 4, nil)), fx.Must(s.Archive().OldState(2, 4, queries))
 	broken.Files[5]++
-	for _, bad := range []*proof.OldState{fx.Must(s.OldState(1, 4, queries)), fx.Must(other.OldState(2, 2, queries)), blind, broken} {
+	for _, bad := range []*proof.OldState{fx.Must(s.Archive().OldState(1, 4, queries)), fx.Must(other.Archive().OldState(2, 2, queries)), blind, broken} {
 		_, err := verify.OldState(bad, head, 2, team.Policy, queries)
 		wantProofError(t, err)
 	}
-	_, err := verify.OldState(fx.Must(s.OldState(2, 4, queries)), head, 2, a.Policy, queries)
+	_, err := verify.OldState(fx.Must(s.Archive().OldState(2, 4, queries)), head, 2, a.Policy, queries)
 	wantProofError(t, err)
 }
 
 func TestOldPolicy(t *testing.T) {
 	s, a := newScene(t), team.Client(alice)
 	s.amend(a, format.Edits{})
-	good := s.Amendments(0, 2)
+	good := s.History.Amendments(0, 2)
 	if p, err := verify.OldPolicy(good, fs, a.Policy.Hash); err != nil || p.Number != 1 {
 		t.Fatal(err)
 	}
@@ -330,7 +330,7 @@ func TestAJumpThatLeavesOutAnAmendmentIsRejected(t *testing.T) {
 	s := newScene(t)
 	s.amend(team.Client(alice), format.Edits{Keys: []format.ZoneKey{{ID: 1}}})
 	b := team.Client(bob)
-	head := s.Head(s.Size())
+	head := s.History.Head(s.Size())
 	reply := sent(s.Answer(b, s.Vouched(head.Size, team.Vouch(mallory, head), team.Vouch(oscar, head)), 0, nil))
 	reply.Amendments = nil
 	s.reject(b, reply)

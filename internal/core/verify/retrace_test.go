@@ -15,12 +15,12 @@ func (s scene) tracesLastEpoch(name string) {
 	s.t.Helper()
 	size := s.Size()
 	path := fx.Path(name)
-	trace, err := s.Trace(size, size, path)
+	trace, err := s.Archive().Trace(size, size, path)
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	policies := [2]*state.Policy{s.state(size - 1).Policy, s.state(size).Policy}
-	traced, err := verify.Trace(sent(trace), s.Head(size), size, policies, path)
+	traced, err := verify.Trace(sent(trace), s.History.Head(size), size, policies, path)
 	if err != nil || len(traced.Revisions) != 1 {
 		s.t.Fatalf("got %+v, %v", traced, err)
 	}
@@ -56,7 +56,7 @@ func TestTraceThroughTwoAmendmentsInOneEpoch(t *testing.T) {
 	s.save(m, fx.Write("f", 1))
 	policy := m.Policy
 	write := m.SignCounted(fx.Update(policy, fx.Write("f", 2)))
-	before := []format.Hash{s.Head(s.Size()).Root, format.CountedLeaf(write.Hash, write.Signature, format.Result{})}
+	before := []format.Hash{s.History.Head(s.Size()).Root, format.CountedLeaf(write.Hash, write.Signature, format.Result{})}
 	place := format.Position{Epoch: s.Size(), After: format.NewMerkleList(before).Root()}
 	ops := []*verify.Op{write}
 	for _, name := range []string{"first", "second"} {
@@ -82,7 +82,7 @@ func TestTraceBelowAFileThatWasRenamedIntoTheWay(t *testing.T) {
 	s.save(m, fx.Do(format.Remove, "config"))
 	path := fx.Path("config/main")
 	for at := s.Size(); at > 1; {
-		traced := fx.Must(verify.Trace(fx.Must(s.Trace(at, s.Size(), path)), s.Head(s.Size()), at, founding, path))
+		traced := fx.Must(verify.Trace(fx.Must(s.Archive().Trace(at, s.Size(), path)), s.History.Head(s.Size()), at, founding, path))
 		if traced.Empty && traced.UnchangedSince < renamed && renamed <= at {
 			t.Errorf("epochs %d to %d pass for empty, and their records would show the rename", traced.UnchangedSince, at)
 		}

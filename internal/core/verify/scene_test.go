@@ -226,7 +226,7 @@ func forge(c *verify.Client, made state.State, read *verify.Op, edit ...func(*fo
 }
 
 // state returns a copy of the state at a size, to forge from.
-func (s scene) state(size uint64) state.State { return *fx.Must(s.View(size)).State }
+func (s scene) state(size uint64) state.State { return *fx.Must(s.Past.View(size)).State }
 
 // record returns made with a value in the registry, at the place that the protocol gives it.
 func record(made state.State, kind byte, a, b byte, v codec.Value) state.State {

@@ -27,7 +27,7 @@ func TestALoneReadTakesOneSignatureOfItsNode(t *testing.T) {
 		"no receipt":          func(r *proof.Reply) { r.Receipt, r.Reads, r.Summaries = nil, nil, r.Summaries[:len(r.Summaries)-1] },
 		"an unsigned receipt": func(r *proof.Reply) { r.Receipt.Signature = format.Signature{} },
 		"a false signature":   func(r *proof.Reply) { r.Signature = r.Receipt.Signature },
-		"the vector":          func(r *proof.Reply) { r.Vector, r.FullVector = s.Tip().State.Vector.Delta(), true },
+		"the vector":          func(r *proof.Reply) { r.Vector, r.FullVector = s.History.Tip().State.Vector.Delta(), true },
 	})
 }
 
@@ -63,7 +63,7 @@ func TestAnUnsignedHeadStillGivesEvidence(t *testing.T) {
 	s.OrderOps(forged)
 	s.accept(b, s.jumpToBase(b))
 	signed := b.SignedHead()
-	excerpt := sent(fx.Must(s.Excerpt(from, b.Size(), signed.Size())))
+	excerpt := sent(fx.Must(s.Archive().Excerpt(from, b.Size(), signed.Size())))
 	if e := wantAlarm(t, verify.SpotCheck(excerpt, from, b.Policy, signed)); e.FalseEpoch.Signed.Size() <= b.Size() {
 		t.Error("the evidence does not rest on the receipt")
 	}

@@ -22,7 +22,7 @@ func TestSpotCheck(t *testing.T) {
 	s.Order(nil)
 	s.Order(nil)
 	head := s.Signed(s.Size())
-	excerpt := func(from, to uint64) *proof.Excerpt { return sent(fx.Must(s.Excerpt(from, to, s.Size()))) }
+	excerpt := func(from, to uint64) *proof.Excerpt { return sent(fx.Must(s.Archive().Excerpt(from, to, s.Size()))) }
 
 	if err := verify.SpotCheck(excerpt(2, 7), 2, team.Policy, &head); err != nil {
 		t.Error(err)

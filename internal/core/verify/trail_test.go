@@ -117,7 +117,7 @@ func (s scene) askServers(reader *verify.Client) error {
 	if len(reader.PendingNotes) != 1 {
 		s.t.Fatalf("the reader has %d floors", len(reader.PendingNotes))
 	}
-	return reader.ConfirmPendingNote(&reader.Head, s.ConsistencyProof(reader.PendingNotes[0].Head.Size(), reader.Size()))
+	return reader.ConfirmPendingNote(&reader.Head, s.History.ConsistencyProof(reader.PendingNotes[0].Head.Size(), reader.Size()))
 }
 
 func TestAJobsForkBeyondTheTrailHoldsItsReaderUntilAnAnswerRaisesTheAlarm(t *testing.T) {

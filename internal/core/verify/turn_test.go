@@ -21,7 +21,7 @@ func (v *vault) again(first verify.ReadResult) verify.ReadResult {
 // place gives Bob the true proof of each view that he is owed.
 func (v *vault) place() {
 	for _, view := range v.bob.UnprovedViews {
-		fx.Must(0, v.bob.ConfirmLinkView(view, v.bob.Head.Head(), v.ConsistencyProof(view.Size, v.bob.Size())))
+		fx.Must(0, v.bob.ConfirmLinkView(view, v.bob.Head.Head(), v.History.ConsistencyProof(view.Size, v.bob.Size())))
 	}
 }
 
@@ -120,7 +120,7 @@ func TestAHiddenUpdateCannotComeFromAnotherHistory(t *testing.T) {
 	}
 	head := v.bob.Head.Head()
 	fork.After = []format.Hash{v.bob.Head.Header.Leaf()}
-	wantProofError(t, v.bob.ConfirmLinkView(view, head, v.ConsistencyProof(view.Size, head.Size)))
+	wantProofError(t, v.bob.ConfirmLinkView(view, head, v.History.ConsistencyProof(view.Size, head.Size)))
 	wantProofError(t, v.bob.ConfirmLinkView(view, head, &proof.Consistency{Frontier: v.bob.Head.Frontier()}))
 	wantAlarm(t, v.bob.ConfirmLinkView(view, head, fork))
 }
@@ -155,7 +155,7 @@ func TestWhatIsOwedHasABound(t *testing.T) {
 		}
 	}
 	owed := sent(&v.bob.Progress).UnprovedViews
-	if fx.Must(0, v.bob.ConfirmLinkView(owed[0], v.bob.Head.Head(), v.ConsistencyProof(owed[0].Size, v.bob.Size()))); len(v.bob.UnprovedViews) != len(owed)-1 {
+	if fx.Must(0, v.bob.ConfirmLinkView(owed[0], v.bob.Head.Head(), v.History.ConsistencyProof(owed[0].Size, v.bob.Size()))); len(v.bob.UnprovedViews) != len(owed)-1 {
 		t.Errorf("one proof took %d views to %d", len(owed), len(v.bob.UnprovedViews))
 	}
 	if v.place(); v.read(v.bob, stat("keys/f")).Again {

@@ -44,7 +44,7 @@ func TestVectors(t *testing.T) {
 	v.put("genesis", &team.Genesis.Amendment)
 	v.hash("fs", fs)
 	v.put("header0", &a.Head.Header)
-	v.hash("root1", s.Head(1).Root)
+	v.hash("root1", s.History.Head(1).Root)
 
 	v.say("Epoch 1: Alice makes a directory, and two files of sizes 1 and 2 in it.")
 	save := a.SignCounted(fx.Update(a.Policy, fx.Do(format.MakeDir, "d"), fx.Write("d/f", 1), fx.Write("d/g", 2)))
@@ -52,7 +52,7 @@ func TestVectors(t *testing.T) {
 	v.put("update", &save.Structure)
 	v.hash("update.hash", save.Hash)
 	v.put("header1", &e.Header)
-	v.hash("root2", s.Head(2).Root)
+	v.hash("root2", s.History.Head(2).Root)
 	fmt.Fprintf(v, "vector1.delta = %x\n", []byte(e.State.Vector.Delta()))
 	v.say("She replays it, is told that it was saved, and vouches.")
 	reply := s.replay(a)
@@ -74,7 +74,9 @@ func TestVectors(t *testing.T) {
 		{"one-user-vouches", func(r *proof.Reply) { r.Vouches = s.vouched(3, mallory, mallory2).Vouches }},
 		{"head-unsigned", func(r *proof.Reply) { r.Signature[0]++ }},
 		{"ticket-absent", func(r *proof.Reply) { r.Receipt.Ticket.Siblings = []format.Hash{{}} }},
-		{"witness-of-another-file", func(r *proof.Reply) { r.Witness = fx.Must(s.OldState(3, 3, []format.Query{stat("d/g")})).Witness }},
+		{"witness-of-another-file", func(r *proof.Reply) {
+			r.Witness = fx.Must(s.Archive().OldState(3, 3, []format.Query{stat("d/g")})).Witness
+		}},
 	} {
 		reply = s.jump(b, read)
 		bad.spoil(reply)
@@ -99,7 +101,7 @@ func TestVectors(t *testing.T) {
 	v.put("lagging.note", b.Note(fs))
 	v.say("Epoch 5 holds his release, which ends his pins.")
 	v.put("release", new(s.release(b).Release()))
-	v.put("header5", &s.Tip().Header)
+	v.put("header5", &s.History.Tip().Header)
 
 	v.say("Then the servers go back to size 2. Bob must raise an alarm.")
 	d := s.fork(2).Divergence(b.Newest().Head())

@@ -233,7 +233,7 @@ func readPast(t *testing.T, ctx context.Context, alice, bob *client.Client, want
 // awaitCold works until all history so far has left the ledger.
 func awaitCold(t *testing.T, ctx context.Context, n *node.Node, users ...*client.Client) {
 	l := n.Frontend().Ledger
-	for size := l.Tip().Size(); l.Chain().End() < size || l.PrunedTo() < size; time.Sleep(100 * time.Millisecond) {
+	for size := l.History.Tip().Size(); l.History.Chain().End() < size || l.Pruner.PrunedTo() < size; time.Sleep(100 * time.Millisecond) {
 		for _, user := range users {
 			_, err := user.WriteFile(ctx, "/busy", nil)
 			ok(t, err)

@@ -34,7 +34,7 @@ func TestFrozenTreesMoveIntoPages(t *testing.T) {
 			}
 			o := ledger.Options{Dir: filepath.Join(dir, node, "data", "ledger"), Upgrade: true, TreeMemory: 1}
 			l := fx.Must(ledger.Open(o, &genesis))
-			for deadline := time.Now().Add(time.Minute); l.PageStats().Bytes == 0 && time.Now().Before(deadline); {
+			for deadline := time.Now().Add(time.Minute); l.Tree.PageStats().Bytes == 0 && time.Now().Before(deadline); {
 				time.Sleep(time.Millisecond)
 			}
 			ok(t, l.Close())
@@ -44,13 +44,13 @@ func TestFrozenTreesMoveIntoPages(t *testing.T) {
 			var w merkle.Walk
 			w.Record()
 			defer w.Release()
-			tip := l.Tip()
+			tip := l.History.Tip()
 			for trie, hash := range map[*merkle.Node]format.Hash{tip.State.Files: tip.Header.Files, tip.State.Registry: tip.Header.Registry} {
-				before := l.PageStats().Reads
+				before := l.Tree.PageStats().Reads
 				visitAll(&w, trie)
 				ok(t, w.Err())
-				if _, err := merkle.NewParser().Parse(w.Witness(trie), hash); err != nil || l.PageStats().Reads == before {
-					t.Errorf("%d pages were read for a trie: %v", l.PageStats().Reads-before, err)
+				if _, err := merkle.NewParser().Parse(w.Witness(trie), hash); err != nil || l.Tree.PageStats().Reads == before {
+					t.Errorf("%d pages were read for a trie: %v", l.Tree.PageStats().Reads-before, err)
 				}
 			}
 		})

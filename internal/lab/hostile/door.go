@@ -65,9 +65,9 @@ func export(f *frontend.Frontend, request []byte) (codec.Value, error) {
 	if _, err := f.Enrolled(format.PublicKey{}); !errors.Is(err, wire.ErrNotEnrolled) {
 		return nil, fmt.Errorf("catching up: %w", err)
 	}
-	x := &excerpt{Vouches: f.Ledger.Vouches(), Size: f.Ledger.Tip().Size()}
+	x := &excerpt{Vouches: f.Ledger.History.Vouches(), Size: f.Ledger.History.Tip().Size()}
 	for number, bytes := r.From, 0; number < x.Size && bytes < 4<<20; number++ {
-		e, err := f.Ledger.Epoch(number)
+		e, err := f.Ledger.Past.Epoch(number)
 		if err != nil {
 			return nil, err
 		}

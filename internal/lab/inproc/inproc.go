@@ -146,7 +146,7 @@ func (c *Cluster) Stats(i int) node.Stats {
 func (c *Cluster) Header(i int) format.Header {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.nodes[i].Frontend().Ledger.Tip().Header
+	return c.nodes[i].Frontend().Ledger.History.Tip().Header
 }
 
 // ReportLag has node i hear of a device that replays next to nothing. That counts for a few seconds.

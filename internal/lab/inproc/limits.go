@@ -9,7 +9,7 @@ import (
 func (c *Cluster) Limits(i int) ledger.Limits {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.nodes[i].Frontend().Ledger.Limits()
+	return c.nodes[i].Frontend().Ledger.History.Limits()
 }
 
 // Frontend returns that of node i, which must be running.

@@ -22,17 +22,17 @@ func (c *Cluster) Squat(user string) (open func() bool) {
 	c.mu.Lock()
 	ledger := c.nodes[0].Frontend().Ledger
 	c.mu.Unlock()
-	tip := ledger.Tip()
+	tip := ledger.History.Tip()
 	p := tip.State.Policy
 	rule := &p.Rules[slices.IndexFunc(p.Rules, func(r format.Rule) bool { return r.Protects() })]
 	me := slices.IndexFunc(p.Devices, func(d format.Device) bool { return d.Key == key.Public() })
-	s := format.Structure{Device: format.DeviceID(me), Op: format.OpUpdate, Counter: 1, View: ledger.Head(tip.Size())}
+	s := format.Structure{Device: format.DeviceID(me), Op: format.OpUpdate, Counter: 1, View: ledger.History.Head(tip.Size())}
 	s.Update.KeyVersion = p.KeyVersion
 	s.Update.Reserve = &format.ReservationRequest{Rule: rule.ID, Length: tip.State.Vector.At(rule.Slot()) + 1, Epochs: format.MaxReservationEpochs}
 	s.Signature = key.Sign(format.StructureClaim(p.FS, s.Hash()))
 
 	open = func() bool {
-		tip := ledger.Tip()
+		tip := ledger.History.Tip()
 		return tip.Reservation(rule.ID).Open(tip.Size())
 	}
 	ask := func() error {

@@ -212,7 +212,7 @@ func (w *world) passFloor(d *device) bool {
 	case !b.tip.extends(w.rest(d)):
 		return false // its next session will say so
 	case d.VectorCheckpoint.Size() >= head.Size:
-		err = d.ConfirmPendingNote(&d.Head, b.ConsistencyProof(head.Size, d.Size()))
+		err = d.ConfirmPendingNote(&d.Head, b.History.ConsistencyProof(head.Size, d.Size()))
 	case b.tip.extends(at):
 		w.count(d, format.Structure{Op: format.OpSeal}, nil) // for a fresh vector
 		return false

@@ -196,7 +196,7 @@ func (w *world) judgeRefusal(d *device, err error, lied bool) {
 
 func (w *world) policy(h format.Hash) *state.Policy {
 	for _, b := range w.branches {
-		if p, err := verify.OldPolicy(b.Amendments(0, format.MaxHistory), team.Policy.FS, h); err == nil {
+		if p, err := verify.OldPolicy(b.History.Amendments(0, format.MaxHistory), team.Policy.FS, h); err == nil {
 			return p
 		}
 	}

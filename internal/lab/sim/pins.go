@@ -32,7 +32,7 @@ func (w *world) ticketAgain(d *device) {
 func (w *world) ticket(b *branch, ops []*verify.Op) {
 	b.Ticket(ops...)
 	reads := slices.DeleteFunc(slices.Clone(ops), func(op *verify.Op) bool { return op.Op != format.OpRead })
-	b.tip = w.next(b.tip, b.Head(b.Size()), reads, nil)
+	b.tip = w.next(b.tip, b.History.Head(b.Size()), reads, nil)
 	w.note("tickets", b.Size(), len(ops))
 }
 
@@ -71,7 +71,7 @@ func (w *world) falseRelease(d *device) {
 		return
 	case b.tip.extends(w.points[op.View]):
 		forged := *op
-		forged.View = b.Head(b.Size())
+		forged.View = b.History.Head(b.Size())
 		w.orderRelease(b, &forged, "forged release")
 	default:
 		w.orderRelease(b, op, "foreign release")
@@ -83,7 +83,7 @@ func (w *world) falseRelease(d *device) {
 
 func (w *world) orderRelease(b *branch, op *verify.Op, lie string) {
 	isTaken := len(b.Release(op).Pins.Releases) > 0
-	b.tip = w.next(b.tip, b.Head(b.Size()), nil, nil)
+	b.tip = w.next(b.tip, b.History.Head(b.Size()), nil, nil)
 	switch {
 	case !isTaken:
 	case lie == "":
@@ -118,7 +118,7 @@ func (w *world) freeze(d *device) {
 	id, line, reply := pick(w, ids), d.Newest().Frontier(), new(proof.Reply)
 	if b.tip.extends(w.rest(d)) && w.IntN(3) > 0 {
 		for line.Size < b.Size() {
-			header := fx.Must(b.Header(line.Size))
+			header := fx.Must(b.Past.Header(line.Size))
 			reply.Summaries = append(reply.Summaries, header.Summary())
 			line.Append(&header)
 		}
@@ -144,7 +144,7 @@ func (w *world) freeze(d *device) {
 	reply.Headers = []format.Header{made}
 	reply.Receipt = &proof.Receipt{Epoch: made.Number, Hash: op.Hash, Signature: team.Node.Sign(line.Head().Claim(team.Policy.FS, 0))}
 	reply.Reads = []proof.ReadReceipt{{ID: id, Epoch: made.Number}}
-	old := fx.Must(b.OldState(base, d.Size(), op.Part.Of(&op.Structure)))
+	old := fx.Must(b.Archive().OldState(base, d.Size(), op.Part.Of(&op.Structure)))
 	reply.OldHeaders = []proof.HeaderProof{old.HeaderProof}
 	reply.Witness = old.Witness
 	switch flaw {

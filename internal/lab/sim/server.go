@@ -40,7 +40,7 @@ func (w *world) orderOn(b *branch, ops []*verify.Op, voids bool) {
 		}
 	}
 	b.OrderWith(entries, reads)
-	b.tip = w.next(b.tip, b.Head(b.Size()), ops, void)
+	b.tip = w.next(b.tip, b.History.Head(b.Size()), ops, void)
 	w.note("epoch", slices.Index(w.branches, b), b.Size(), len(ops))
 }
 
@@ -63,7 +63,7 @@ func (w *world) legal(b *branch, ops []*verify.Op) []*verify.Op {
 
 func (w *world) restartServer(d *device) {
 	if w.IntN(3) > 0 {
-		fx.Must(0, d.home.Checkpoint(func() error { return nil }))
+		fx.Must(0, d.home.Saver.Checkpoint(func() error { return nil }))
 	}
 	d.home.Restart()
 	w.note("server restart")
@@ -73,7 +73,7 @@ func (w *world) restartServer(d *device) {
 // servers are not choosy, the vouches may be too few or of other branches.
 func (w *world) jump(d *device, b *branch, choosy bool) *ledger.Vouched {
 	var vouches []format.Vouch
-	policy := b.Tip().State.Policy
+	policy := b.History.Tip().State.Policy
 	underPolicy := func(size uint64) bool {
 		return len(vouches) == 0 || policy.HashAt(size) == policy.HashAt(vouches[0].Size)
 	}
@@ -139,7 +139,7 @@ func (w *world) transmit(d *device, data []byte, lied bool) {
 
 func (w *world) divergence(b *branch, h format.Head) *proof.Divergence {
 	d := b.Divergence(h)
-	b.tip = w.next(b.tip, b.Head(b.Size()), nil, nil) // it may have ordered a probe
+	b.tip = w.next(b.tip, b.History.Head(b.Size()), nil, nil) // it may have ordered a probe
 	return d
 }
 
@@ -190,7 +190,7 @@ func (w *world) falsify(d *device) {
 // signAs makes a device's next update on a branch, with Mallory's key.
 func (w *world) signAs(id format.DeviceID, b *branch) *verify.Op {
 	c := verify.Client{Device: id, Key: team.Keys[mallory]}
-	c.Head, c.Policy, c.Settled, c.Last = b.Signed(b.Size()), b.Tip().State.Policy, b.tip.devices[id].counter, b.tip.devices[id].last
+	c.Head, c.Policy, c.Settled, c.Last = b.Signed(b.Size()), b.History.Tip().State.Policy, b.tip.devices[id].counter, b.tip.devices[id].last
 	edits := []fx.Edit{b.tip.files.RandomEdit(w.IntN)}
 	s := fx.Update(c.Policy, fx.Changes(edits)...)
 	s.Nonce = w.nonce()

@@ -115,14 +115,14 @@ func (j *Job) attempt(ctx context.Context, c *copier, nodes []format.Node) (s Su
 	if err != nil {
 		return s, err
 	}
-	c.isPurged = l.Tip().State.Policy.IsPurged
-	members := l.Tip().State.Policy.Nodes
+	c.isPurged = l.History.Tip().State.Policy.IsPurged
+	members := l.History.Tip().State.Policy.Nodes
 	c.source = blockrpc.NewClient(endpoint, func() []format.Node { return members })
 	defer c.source.Close()
-	if previous != nil && !l.Contains(previous.Head) {
+	if previous != nil && !l.History.Contains(previous.Head) {
 		err := fmt.Errorf("the cluster's history of %d epochs does not go on from the %d in %s, which is left as it was: "+
 			"if the cluster has lost data, restore it from there; if it was taken back on purpose, back it up to a new folder",
-			l.Tip().Size(), previous.Size, j.Dir)
+			l.History.Tip().Size(), previous.Size, j.Dir)
 		return s, errors.Join(err, l.Close(), os.RemoveAll(fresh.Dir))
 	}
 	if err := j.completeLedger(ctx, l, client, nodes); err != nil {
@@ -132,10 +132,10 @@ func (j *Job) attempt(ctx context.Context, c *copier, nodes []format.Node) (s Su
 	if err == nil {
 		err = c.copyAll(ctx, l)
 	}
-	if errors.Is(err, blockrpc.ErrMissing) && l.Tip().State.Policy.HadScratch() {
+	if errors.Is(err, blockrpc.ErrMissing) && l.History.Tip().State.Policy.HadScratch() {
 		err = fmt.Errorf("%w; %w", err, errMayBeScratch)
 	}
-	s = Summary{Size: l.Tip().Size(), Blocks: c.blocks.Load(), Bytes: c.bytes.Load(), Missing: c.absent.count(), Damaged: c.damaged, Lacks: l.Lack().String()}
+	s = Summary{Size: l.History.Tip().Size(), Blocks: c.blocks.Load(), Bytes: c.bytes.Load(), Missing: c.absent.count(), Damaged: c.damaged, Lacks: l.History.Lack().String()}
 	if err = cmp.Or(err, l.Close(), store.Sync()); err != nil {
 		return s, err
 	}
@@ -213,8 +213,8 @@ func (j *Job) previous(store *pack.Store) (*finishedBackup, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot tell what the backup in %s holds, so it is left as it was; use a new folder: %w", j.Dir, err)
 	}
-	found := &finishedBackup{l.Head(l.Tip().Size()), o.Dir, hasColdIn(store, l)}
-	return found, errors.Join(l.Err(), l.Close())
+	found := &finishedBackup{l.History.Head(l.History.Tip().Size()), o.Dir, hasColdIn(store, l)}
+	return found, errors.Join(l.Store.Err(), l.Close())
 }
 
 // replace leaves the old ledger as dir.old if it is cut short.

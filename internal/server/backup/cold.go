@@ -47,7 +47,7 @@ func (c *copier) copyCold(ctx context.Context, l *ledger.Ledger) (isWhole bool, 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchers)
-	err = l.ColdBlocks(func(h format.Hash, _ uint8) error {
+	err = l.Lister.ColdBlocks(func(h format.Hash, _ uint8) error {
 		group.Go(func() error { return unlessMissing(c.copy(ctx, h, true)) })
 		return ctx.Err()
 	})
@@ -68,7 +68,7 @@ func coldBlocksIn(source *pack.Store) ledger.BlockFunc {
 
 // hasColdIn reports whether a backup has every block of a ledger's cold history, and their base.
 func hasColdIn(store *pack.Store, l *ledger.Ledger) bool {
-	err := l.ColdBlocks(func(h format.Hash, _ uint8) error {
+	err := l.Lister.ColdBlocks(func(h format.Hash, _ uint8) error {
 		if !store.Claim(h, time.Time{}) {
 			return cold.ErrLost
 		}
@@ -78,7 +78,9 @@ func hasColdIn(store *pack.Store, l *ledger.Ledger) bool {
 }
 
 // hasColdBase reports whether a ledger has the state from which all its cold ones are undone.
-func hasColdBase(l *ledger.Ledger) bool { return !slices.Contains(l.Lack().Bases, l.Chain().End()) }
+func hasColdBase(l *ledger.Ledger) bool {
+	return !slices.Contains(l.History.Lack().Bases, l.History.Chain().End())
+}
 
 // wholeLedger is the folder of the last ledger that had all of its cold history. Old states are undone from later
 // ones, so a newer ledger that lacks a block may be unable to show any state that this one can.

@@ -17,7 +17,7 @@ var ErrIncomplete = errors.New("the backup has the present files, but lacks a pa
 // completeLedger fetches what the donor's ledger lacked, from the previous backup and from every node.
 // While some node does not answer, it asks again for as long as the job's patience lasts.
 func (j *Job) completeLedger(ctx context.Context, l *ledger.Ledger, client *supply.Client, nodes []format.Node) error {
-	if !l.Wants() {
+	if !l.Store.Wants() {
 		return nil
 	}
 	from := ledger.Fetch{Pace: ctx.Err}
@@ -35,7 +35,7 @@ func (j *Job) completeLedger(ctx context.Context, l *ledger.Ledger, client *supp
 		}
 	}
 	for began := time.Now(); ; {
-		if err := l.Backfill(from, func() {}); err != nil || l.Lack().IsZero() || l.Sought() || time.Since(began) >= j.Patience {
+		if err := l.Taker.Backfill(from, func() {}); err != nil || l.History.Lack().IsZero() || l.Store.Sought() || time.Since(began) >= j.Patience {
 			return err
 		}
 		select {

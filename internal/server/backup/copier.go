@@ -68,9 +68,9 @@ func (c *copier) copyAll(ctx context.Context, l *ledger.Ledger) error {
 			}
 			return nil
 		}}
-		contents := l.ServedContents
+		contents := l.Lister.ServedContents
 		if present {
-			contents = l.PresentContents
+			contents = l.Lister.PresentContents
 		}
 		err := contents(ctx.Err, func(root format.Hash, levels uint8) error {
 			group.Go(func() error {

@@ -59,16 +59,16 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 		return s, err
 	}
 	defer l.Close()
-	nodes := l.Tip().State.Policy.Nodes
+	nodes := l.History.Tip().State.Policy.Nodes
 	self := slices.IndexFunc(nodes, func(n format.Node) bool { return n.Key == j.Key.Public() && n.State != format.NodeRemoved })
 	if self < 0 {
 		return s, errors.New("this node was not in the cluster at the time of the backup")
 	}
-	s.Size = l.Tip().Size()
-	s.Lacks = l.Lack().String()
+	s.Size = l.History.Tip().Size()
+	s.Lacks = l.History.Lack().String()
 	seeding := Seeding{Voters: raftlog.FirstVoters(nodes)}
 	if j.Restoring != nil {
-		seeding, err = j.Restoring(Contents{l.Head(s.Size), l.Tip().State.Policy, l.Amendments(0, math.MaxUint64)})
+		seeding, err = j.Restoring(Contents{l.History.Head(s.Size), l.History.Tip().State.Policy, l.History.Amendments(0, math.MaxUint64)})
 		if err != nil {
 			return s, err
 		}
@@ -179,7 +179,7 @@ func (j *Job) openCopy(ctx context.Context, to ledger.Options) (*ledger.Ledger, 
 		return nil, fmt.Errorf("opening a copy of %s: %w", finished.Dir, err)
 	}
 	// Each backup adds an epoch to the genesis, so this ledger has only just been founded.
-	if l.Tip().Size() == 1 {
+	if l.History.Tip().Size() == 1 {
 		return nil, errors.Join(fmt.Errorf("%s holds no history: files are missing there", finished.Dir), l.Close())
 	}
 	return l, nil
@@ -216,20 +216,20 @@ func countMissing(ctx context.Context, l *ledger.Ledger, source *pack.Store) (in
 	missing := map[format.Hash]bool{}
 	look := func(hs []format.Hash) error {
 		for _, h := range hs {
-			if !source.Claim(h, time.Time{}) && !l.Tip().State.Policy.IsPurged(h) {
+			if !source.Claim(h, time.Time{}) && !l.History.Tip().State.Policy.IsPurged(h) {
 				missing[h] = true
 			}
 		}
 		return nil
 	}
-	walker := &reach.Walker{Visit: look, IsPurged: l.Tip().State.Policy.IsPurged, Get: func(_ context.Context, h format.Hash) ([]byte, error) {
+	walker := &reach.Walker{Visit: look, IsPurged: l.History.Tip().State.Policy.IsPurged, Get: func(_ context.Context, h format.Hash) ([]byte, error) {
 		block, err := source.Get(h)
 		if err != nil {
 			missing[h] = true
 		}
 		return block, nil
 	}}
-	err := l.ServedContents(ctx.Err, func(root format.Hash, levels uint8) error {
+	err := l.Lister.ServedContents(ctx.Err, func(root format.Hash, levels uint8) error {
 		return cmp.Or(look([]format.Hash{root}), walker.Below(ctx, root, levels))
 	})
 	return int64(len(missing)), unlessWanted(err)
@@ -241,7 +241,7 @@ func restoreLedger(l *ledger.Ledger, data string) error {
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		w.CloseWithError(l.Snapshot(w))
+		w.CloseWithError(l.Store.Snapshot(w))
 	}()
 	err := ledger.Receive(fresh, r)
 	r.Close()

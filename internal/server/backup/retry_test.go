@@ -24,9 +24,9 @@ func testABackupAsksAgainWhenItsDonorDiesHalfway(t *testing.T) {
 	server := team.Server()
 	defer server.Close()
 	server.Order(nil)
-	must(t, server.Checkpoint(func() error { return nil }))
+	must(t, server.Saver.Checkpoint(func() error { return nil }))
 	var snapshot bytes.Buffer
-	must(t, server.Snapshot(&snapshot))
+	must(t, server.Store.Snapshot(&snapshot))
 
 	listener, err := faketime.Listen()
 	must(t, err)

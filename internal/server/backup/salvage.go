@@ -13,10 +13,10 @@ import (
 func (j *Job) openOrSalvage(ctx context.Context, o ledger.Options) (*ledger.Ledger, error) {
 	l, damage := ledger.Open(o, j.Genesis)
 	if damage == nil {
-		if damage = l.Snapshot(io.Discard); damage == nil {
+		if damage = l.Store.Snapshot(io.Discard); damage == nil {
 			return l, nil
 		}
-		damage = errors.Join(damage, l.Err(), l.Close())
+		damage = errors.Join(damage, l.Store.Err(), l.Close())
 	}
 	if !errors.Is(damage, ledger.ErrDamaged) {
 		return nil, damage
@@ -49,7 +49,7 @@ func (j *Job) salvage(ctx context.Context, damaged ledger.Options) (*ledger.Ledg
 	if err != nil {
 		return nil, err
 	}
-	if err := l.Backfill(from, func() {}); err != nil {
+	if err := l.Taker.Backfill(from, func() {}); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil

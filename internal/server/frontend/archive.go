@@ -78,14 +78,14 @@ func (f *Frontend) archiveCall(guest *Caller, kind wire.Kind, request []byte) (c
 		}
 		return turn.pace()
 	}
-	result, err := f.dispatchCall(ledger.Archive{Ledger: f.Ledger, Pace: pace, TracesFrom: guest.firstEpoch()}, guest, kind, request)
+	result, err := f.dispatchCall(ledger.Archive{Past: f.Ledger.Past, Pace: pace, TracesFrom: guest.firstEpoch()}, guest, kind, request)
 	if turn.ctx != nil {
 		turn.releaseShared()
 		if err := slot.acquire(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return &wire.Held{Value: result, Release: slot.release}, cmp.Or(f.Ledger.Err(), expiredRefusal(err))
+	return &wire.Held{Value: result, Release: slot.release}, cmp.Or(f.Ledger.Store.Err(), expiredRefusal(err))
 }
 
 func (f *Frontend) status() *wire.NodeStatus {
@@ -99,7 +99,7 @@ func (f *Frontend) status() *wire.NodeStatus {
 		Refilled: f.Blocks.Refilled(), MadeUpFor: f.Blocks.MadeUpFor(),
 	}
 	if f.Swept != nil {
-		status.Horizon, status.Swept = f.Ledger.Horizon(), f.Swept()
+		status.Horizon, status.Swept = f.Ledger.History.Horizon(), f.Swept()
 	}
 	if f.Census != nil {
 		status.Blocks = f.Census.Latest()
@@ -109,12 +109,12 @@ func (f *Frontend) status() *wire.NodeStatus {
 
 // ensureRange makes sure that a range is within the history, catching up if need be.
 func (f *Frontend) ensureRange(from, to uint64) error {
-	if to > f.Ledger.Tip().Size() {
+	if to > f.Ledger.History.Tip().Size() {
 		if err := f.Freshen(); err != nil {
 			return err
 		}
 	}
-	if from == 0 || from > to || to > f.Ledger.Tip().Size() {
+	if from == 0 || from > to || to > f.Ledger.History.Tip().Size() {
 		return errRange
 	}
 	return nil
@@ -123,16 +123,16 @@ func (f *Frontend) ensureRange(from, to uint64) error {
 func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind, request []byte) (codec.Value, error) {
 	switch kind {
 	case wire.CallWho:
-		return &wire.Who{Genesis: l.Amendments(0, 1)[0], Device: guest.Device}, nil
+		return &wire.Who{Genesis: f.Ledger.History.Amendments(0, 1)[0], Device: guest.Device}, nil
 	case wire.CallGrants:
 		// A grant can be newer than this node, though the client has seen its key.
 		if err := f.Freshen(); err != nil {
 			return nil, err
 		}
-		grants, err := l.Grants(guest.Device)
+		grants, err := f.Ledger.History.Grants(guest.Device)
 		return (*wire.Grants)(&grants), err
 	case wire.CallVouches:
-		vouches := wire.Vouches(l.Vouches())
+		vouches := wire.Vouches(f.Ledger.History.Vouches())
 		return &vouches, nil
 	case wire.CallFind:
 		return f.find(l, guest, request)
@@ -167,7 +167,7 @@ func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind,
 	}
 	switch kind {
 	case wire.CallConsistency:
-		return l.ConsistencyProof(r.From, r.To), nil
+		return f.Ledger.History.ConsistencyProof(r.From, r.To), nil
 	case wire.CallHorizon:
 		return l.HorizonProof(r.To)
 	case wire.CallReplayStart:
@@ -180,12 +180,12 @@ func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind,
 }
 
 func (f *Frontend) amendments(r wire.Range) (codec.Value, error) {
-	if r.To > f.Ledger.Tip().State.Policy.Number+1 {
+	if r.To > f.Ledger.History.Tip().State.Policy.Number+1 {
 		if err := f.CatchUp(); err != nil {
 			return nil, err
 		}
 	}
-	return wire.FirstPage(f.Ledger.Amendments(r.From, r.To), f.Ledger.EncodedAmendments), nil
+	return wire.FirstPage(f.Ledger.History.Amendments(r.From, r.To), f.Ledger.History.EncodedAmendments), nil
 }
 
 func (f *Frontend) look(l ledger.Archive, request []byte) (codec.Value, error) {

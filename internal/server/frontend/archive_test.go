@@ -32,17 +32,17 @@ func newLibrary(t *testing.T) *library {
 		s.OrderOps(writer.SignCounted(format.Structure{Op: format.OpSeal}))
 		fx.Must(writer.Accept(s.Answer(writer, nil, s.Size(), nil)))
 	}
-	if err := s.Checkpoint(func() error { return nil }); err != nil {
+	if err := s.Saver.Checkpoint(func() error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	s.Restart()
-	f := &Frontend{Config: Config{Ledger: s.Ledger}, ctx: t.Context(), rebuilds: newRebuildQueues(), tip: s.Tip()}
+	f := &Frontend{Config: Config{Ledger: s.Ledger}, ctx: t.Context(), rebuilds: newRebuildQueues(), tip: s.History.Tip()}
 	f.userLimits = map[format.UserID]*userLimits{}
 	f.policyChanged()
 	t.Cleanup(f.running.Wait)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	t.Cleanup(cancel)
-	return &library{f, t, ctx, s.Head(20)}
+	return &library{f, t, ctx, s.History.Head(20)}
 }
 
 // visit returns a device's connection, and what is closed when the front is done with it.

@@ -114,7 +114,7 @@ func (s *session) checkFor(v *save, carried [][]byte, others []format.Hash) *blo
 
 func (s *session) runCheck(ctx context.Context, c *blockCheck, v *save, carried [][]byte, others []format.Hash) {
 	f := s.frontend
-	c.historySize = f.Ledger.Tip().Size()
+	c.historySize = f.Ledger.History.Tip().Size()
 	c.storedDirectly = len(v.entry.Blocks) > 0 && f.Blocks.Throttle(ctx, v.entry.Blocks)
 	s.workers.Go(func() { s.watchCheck(c) })
 	ctx = blocks.WithProgress(ctx, c.step)
@@ -126,7 +126,7 @@ func (s *session) runCheck(ctx context.Context, c *blockCheck, v *save, carried 
 		missing, c.err = f.Blocks.Lost(ctx, others)
 	}
 	if c.err == nil && len(missing) == 0 {
-		policy := f.Ledger.Tip().State.Policy // a later bar makes the update void
+		policy := f.Ledger.History.Tip().State.Policy // a later bar makes the update void
 		missing, c.err = s.missingBelow(ctx, policy, v.entry.Structure.Update.Changes, maxUpdateBlocks, c.step)
 	}
 	if c.err == nil && len(missing) == 0 {
@@ -150,7 +150,7 @@ func (s *session) watchCheck(c *blockCheck) {
 			return
 		case <-ticker.C:
 		}
-		tip := f.Ledger.Tip()
+		tip := f.Ledger.History.Tip()
 		isRevoked := s.job == nil && tip.State.Policy.Device(s.device) == nil
 		if tip.Counter(s.device) >= c.counter || isRevoked {
 			c.cancel(nil)

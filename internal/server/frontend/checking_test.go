@@ -16,10 +16,10 @@ func TestACheckProtectsOnlyTheLocksOfItsOwnIncarnation(t *testing.T) {
 	lock := &format.Renewal{Acquire: &format.Acquire{Serial: 1, Kind: format.RangeLock, Ranges: []format.Range{{End: 1, Exclusive: true}}}}
 	server.OrderOps(team.Client(holder).SignCounted(format.Structure{Op: format.OpSeal, Incarnation: crashed, Renewal: lock}))
 	f := bareFront()
-	f.tip = server.Tip()
+	f.tip = server.History.Tip()
 	f.checking = map[Checking]time.Time{}
 	take := &format.Structure{Device: waiter, Op: format.OpSeal, Incarnation: 3, Renewal: lock}
-	take.View = server.Head(server.Size())
+	take.View = server.History.Head(server.Size())
 	take.Aged = take.View.Size
 	s := f.sessionOf(1)
 

@@ -20,7 +20,7 @@ func TestEarlyVouchesCountOnceTheyAreDueIfTheyAreTrue(t *testing.T) {
 	for ahead.Size() < 6 {
 		grow(ahead)
 	}
-	f := &Frontend{Config: Config{Ledger: behind.Ledger}, tip: behind.Tip()}
+	f := &Frontend{Config: Config{Ledger: behind.Ledger}, tip: behind.History.Tip()}
 	f.vouchTable = vouchTable{latest: map[format.UserID]*latestVouch{}, vouched: &ledger.Vouched{}}
 	now := time.Now()
 	for range maxEarly / 2 {
@@ -34,7 +34,7 @@ func TestEarlyVouchesCountOnceTheyAreDueIfTheyAreTrue(t *testing.T) {
 
 	for _, want := range []uint64{0, 3, 3, 5, 5} {
 		grow(behind)
-		f.tip = behind.Tip()
+		f.tip = behind.History.Tip()
 		f.recordEarlyVouches(now)
 		if f.vouched.Size != want {
 			t.Errorf("at size %d the history is vouched for up to %d, want %d", f.tip.Size(), f.vouched.Size, want)

@@ -68,7 +68,7 @@ func (f *Frontend) records(request []byte) (codec.Value, error) {
 	if err := cmp.Or(f.ensureRange(r.From, r.To), f.ensureRange(r.To, r.Head)); err != nil {
 		return nil, err
 	}
-	return f.Ledger.Records(r.From, r.To, r.Head)
+	return f.Ledger.Past.Records(r.From, r.To, r.Head)
 }
 
 func (f *Frontend) excerpt(l ledger.Archive, request []byte) (codec.Value, error) {

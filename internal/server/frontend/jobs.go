@@ -79,7 +79,7 @@ func (f *Frontend) checkToken(t *format.TokenGrant) error {
 // admitJob is Admit for a connection that has shown a credential. The node catches up before it refuses, since the token may be new.
 func (f *Frontend) admitJob(conn *wire.Conn) (*Caller, error) {
 	job, ok := conn.Job()
-	if !ok || !job.IsCertified(f.Ledger.Tip().State.Policy.FS) {
+	if !ok || !job.IsCertified(f.Ledger.History.Tip().State.Policy.FS) {
 		return nil, wire.Refusal(state.ErrUncertified.Error())
 	}
 	if g, err := f.tryAdmitJob(conn, job); err == nil {
@@ -98,7 +98,7 @@ func (f *Frontend) tryAdmitJob(conn *wire.Conn, job *format.Job) (*Caller, error
 	if err == nil && f.Clock != nil && job.Token.Expires > f.calendar()+format.MaxTokenLife {
 		err = state.ErrTokenTooLong
 	}
-	if f.Closed() || f.Ledger.Halted() {
+	if f.Closed() || f.Ledger.Tree.Halted() {
 		return nil, errNotReady
 	}
 	if err != nil {
@@ -214,7 +214,7 @@ func mayAsk(p *state.Policy, job *format.Job, queries []format.Query) bool {
 
 // tokenAdmitsCall lets a job verify the history, and look at what its token covers as that has been since the token was made.
 func (g *Caller) tokenAdmitsCall(kind wire.Kind, request []byte) bool {
-	t, p := &g.job.Token, g.front.Ledger.Tip().State.Policy
+	t, p := &g.job.Token, g.front.Ledger.History.Tip().State.Policy
 	switch kind {
 	case wire.CallWho, wire.CallPolicy, wire.CallConsistency, wire.CallProbe, wire.CallHorizon:
 		return true

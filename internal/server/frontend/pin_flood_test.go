@@ -18,7 +18,7 @@ func TestARevokedDeviceLeavesAtMostOnePin(t *testing.T) {
 	openbug.Expect(t)
 	cluster := inproc.Start(t, 1)
 	bob := dialRaw(t, cluster, "bob")
-	pins := func() int { return len(cluster.Frontend(0).Ledger.PinsOf(bobsDevice)) }
+	pins := func() int { return len(cluster.Frontend(0).Ledger.Writer.PinsOf(bobsDevice)) }
 	for pins() < 20 {
 		fx.Must(0, bob.read(format.Query{}))
 		_, _, err := bob.Recv()
@@ -64,7 +64,7 @@ func testADeviceThatFloodsItsSessionsGetsFewPins(t *testing.T) {
 	}
 	floods.Wait()
 	fx.Must(cluster.Client("carol").Stat(t.Context(), "/"))
-	if pins := len(cluster.Frontend(0).Ledger.PinsOf(bobsDevice)); pins < format.MaxDevicePins || pins > format.MaxDevicePins+sessions*inFlight {
+	if pins := len(cluster.Frontend(0).Ledger.Writer.PinsOf(bobsDevice)); pins < format.MaxDevicePins || pins > format.MaxDevicePins+sessions*inFlight {
 		t.Errorf("the device has %d pins", pins)
 	}
 }

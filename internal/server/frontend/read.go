@@ -33,7 +33,7 @@ func (s *session) handleRead(structure *format.Structure, size int, asks ...wire
 	release := structure.Release()
 	t := ticket{session: s, hash: release.Hash(), reads: reads}
 	var countersign uint64
-	policy := s.frontend.Ledger.Tip().State.Policy
+	policy := s.frontend.Ledger.History.Tip().State.Policy
 	for i := range reads {
 		r := &reads[i]
 		r.request = &asks[i]

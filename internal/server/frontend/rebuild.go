@@ -36,7 +36,7 @@ func (s *session) rebuildQueue() *semaphore.Weighted {
 		base = f.vouched.Size
 	}
 	switch {
-	case base >= f.tip.Size() || f.Ledger.Recent(base):
+	case base >= f.tip.Size() || f.Ledger.History.Recent(base):
 		return nil
 	case base == f.vouched.Size || s.isActive():
 		return f.rebuilds.vouching

@@ -17,7 +17,7 @@ func TestNoLeaseIsGrantedAtAnyNameOfAFileWhoseSaveWaits(t *testing.T) {
 	setUp := fx.Update(team.Policy, fx.Do(format.MakeDir, "linked"), fx.Do(format.MakeDir, "other"), fx.Write("f", 1), fx.HardLink("f", "linked/f"))
 	server.OrderOps(team.Client(writer).SignCounted(setUp))
 	f := bareFront()
-	f.tip = server.Tip()
+	f.tip = server.History.Tip()
 
 	now := time.Now()
 	waiting := format.Counted{Structure: fx.Update(team.Policy, fx.Write("f", 2)), Result: format.Result{Status: format.Leased}}
@@ -35,7 +35,7 @@ func TestUsersAreAskedAgainUntilABreakIsConfirmed(t *testing.T) {
 	server := team.Server()
 	defer server.Close()
 	f := bareFront()
-	f.tip = &ledger.Epoch{State: server.Tip().State}
+	f.tip = &ledger.Epoch{State: server.History.Tip().State}
 	s := &session{frontend: f, cursor: ledger.Cursor{Size: 1, NewestSize: 1}}
 	f.sessions = map[format.DeviceID][]*session{0: {s}}
 	now := time.Now()

@@ -64,9 +64,9 @@ func (f *Frontend) isQuiet(now time.Time) bool { return now.Sub(f.bystanderAt) >
 func (f *Frontend) raiseBase(item *ledger.Item, wanted uint64) {
 	base := f.tip.Header.Base()
 	switch best := max(base, f.vouched.Size); {
-	case wanted > best, !f.Ledger.Recent(best): // a state that has left memory can take seconds to rebuild
+	case wanted > best, !f.Ledger.History.Recent(best): // a state that has left memory can take seconds to rebuild
 		item.Base = ledger.OwnBase
-	case wanted > base, best >= base+vouchEvery, !f.Ledger.Recent(base):
+	case wanted > base, best >= base+vouchEvery, !f.Ledger.History.Recent(base):
 		item.Base = best
 		for _, v := range f.vouched.Vouches {
 			item.Vouches = append(item.Vouches, v.Vouch)

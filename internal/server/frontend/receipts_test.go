@@ -53,7 +53,7 @@ func (c *scene) commit() {
 	c.propose(time.Now())
 	items := c.proposed
 	c.proposed = nil
-	c.Applied(c.Ledger.Apply(c.tip.Size(), items))
+	c.Applied(c.Ledger.Writer.Apply(c.tip.Size(), items))
 }
 
 func (c *scene) read(device format.DeviceID) *session {
@@ -199,7 +199,7 @@ func TestWhileVouchersAreSlowASeatIsHeldBeforeItsFirstVouch(t *testing.T) {
 		here.Broadcast = func(m PeerMsg) { there.ReceiveVouch(*m.Vouch) }
 		here.appoint(here.sessions[3][0], time.Now())
 		here.appoint(here.sessions[4][0], time.Now())
-		if seats := there.activeVouchers(nil, time.Now()); !isActive(seats, 3) || there.vouched.Size > 0 || len(there.Ledger.Vouches()) > 0 {
+		if seats := there.activeVouchers(nil, time.Now()); !isActive(seats, 3) || there.vouched.Size > 0 || len(there.Ledger.History.Vouches()) > 0 {
 			t.Errorf("the seats are %v, or an announcement counts as a vouch", seats)
 		}
 	})

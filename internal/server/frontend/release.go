@@ -24,7 +24,7 @@ type releaseState struct {
 
 // pinsBeyond returns the device's pins that neither a view of some size ends, nor a release that is on its way.
 func (s *session) pinsBeyond(view uint64) []uint64 {
-	pins := s.frontend.Ledger.PinsOf(s.device)
+	pins := s.frontend.Ledger.Writer.PinsOf(s.device)
 	return pins[countUpTo(pins, max(view, s.releases.passed)):]
 }
 
@@ -42,7 +42,7 @@ func (s *session) offerRelease(r *format.Release, now time.Time) error {
 	if len(pins) == 0 {
 		s.releases.passedAt = now
 	}
-	areOld := now.Sub(s.releases.passedAt) >= format.ReleaseEvery(len(s.frontend.Ledger.Tip().State.Policy.Devices))
+	areOld := now.Sub(s.releases.passedAt) >= format.ReleaseEvery(len(s.frontend.Ledger.History.Tip().State.Policy.Devices))
 	areMany := countUpTo(pins, r.View.Size) >= releasedAtOnce || len(pins) >= format.MaxDevicePins
 	if areOld || areMany {
 		return s.releaseNewest()
@@ -71,8 +71,8 @@ func (s *session) releaseNewest() error {
 		return nil
 	}
 	s.releases.newest = format.Release{}
-	claim := format.StructureClaim(f.Ledger.Tip().State.Policy.FS, r.Hash())
-	if r.Device != s.device || !f.Ledger.Contains(r.View) || !s.key.Signed(claim, r.Signature) {
+	claim := format.StructureClaim(f.Ledger.History.Tip().State.Policy.FS, r.Hash())
+	if r.Device != s.device || !f.Ledger.History.Contains(r.View) || !s.key.Signed(claim, r.Signature) {
 		return refusal(wire.BadRequest, "a read is not signed by this device, or was signed on another history")
 	}
 	now := time.Now()

@@ -31,13 +31,13 @@ func (s *rawSession) stat(t *testing.T, view format.Head) {
 	s.await(t, wire.KindReply, new(wire.Reply))
 }
 
-func newestHead(l *ledger.Ledger) format.Head { return l.Head(l.Tip().Size()) }
+func newestHead(l *ledger.Ledger) format.Head { return l.History.Head(l.History.Tip().Size()) }
 
 func awaitPins(t *testing.T, l *ledger.Ledger, want int) {
 	t.Helper()
-	for began := time.Now(); len(l.PinsOf(bobsDevice)) != want; time.Sleep(time.Millisecond) {
+	for began := time.Now(); len(l.Writer.PinsOf(bobsDevice)) != want; time.Sleep(time.Millisecond) {
 		if time.Since(began) > time.Minute {
-			t.Fatalf("the device has %d pins, want %d", len(l.PinsOf(bobsDevice)), want)
+			t.Fatalf("the device has %d pins, want %d", len(l.Writer.PinsOf(bobsDevice)), want)
 		}
 	}
 }
@@ -107,7 +107,7 @@ func testAFalseReleaseIsNeverOrdered(t *testing.T) {
 		bob.await(t, wire.KindRefuse, new(wire.SessionRefusal))
 		bob.Close()
 		fx.Must(cluster.Client("alice").WriteFile(t.Context(), "/"+name, nil))
-		if l.Tip().State.Tally.Seen.At(bobsDevice) > 0 {
+		if l.History.Tip().State.Tally.Seen.At(bobsDevice) > 0 {
 			t.Errorf("a release with a false %s was ordered", name)
 		}
 	}

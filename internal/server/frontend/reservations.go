@@ -16,7 +16,7 @@ const (
 )
 
 func (f *Frontend) expireReservationsLoop() {
-	for size := uint64(0); f.sleep(turnPatience); size = f.Ledger.Tip().Size() {
+	for size := uint64(0); f.sleep(turnPatience); size = f.Ledger.History.Tip().Size() {
 		for f.proposeEmptyEpoch(size) && f.sleep(fillEvery) {
 		}
 	}

@@ -44,11 +44,11 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 	v.arrived = time.Now()
 	v.needsReceipt = !structure.IsPlainSeal()
 	s.releases.passedAt = v.arrived // it ends pins as a release does
-	policy := f.Ledger.Tip().State.Policy
+	policy := f.Ledger.History.Tip().State.Policy
 	if !s.key.Signed(format.StructureClaim(policy.FS, v.hash), structure.Signature) {
 		return refusal(wire.BadRequest, "the structure's signature is wrong")
 	}
-	if structure.View.Size == 0 || !f.Ledger.Contains(structure.View) {
+	if structure.View.Size == 0 || !f.Ledger.History.Contains(structure.View) {
 		return refusal(wire.BadRequest, "the structure was signed on another history")
 	}
 	wouldStall, err := s.wouldStallAdmin(structure)
@@ -79,7 +79,7 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 		v.entry.Blocks, r.Blocks, v.stored = r.Blocks, nil, len(absent) == 0 && !detained
 	}
 	v.demand = demandOf(&v.entry)
-	f.Ledger.Prefetch(structure)
+	f.Ledger.Writer.Prefetch(structure)
 	needsStoring, err := s.enqueueSave(v)
 	if needsStoring {
 		s.workers.Go(func() { s.storeBlocks(v, r.Blocks, absent) })

@@ -114,7 +114,7 @@ func (f *Frontend) sample(now time.Time) {
 	f.delay.tick(f.seats)
 	f.adjustPace(now)
 	f.vouchLag.Store(int64(f.delay.excess(now)))
-	f.Ledger.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
+	f.Ledger.History.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].due {
 		f.silence, f.advanced = f.silence*99/100, now
 	}

@@ -95,11 +95,11 @@ func (s *session) intrudes(now time.Time) bool {
 // checkSlotsPast refuses a job's counter if it was used before the job's token was made, since the answer would show that structure.
 func (s *session) checkSlotsPast(counter uint32) error {
 	l := s.frontend.Ledger
-	if s.device == format.FirstJob || counter > l.Tip().Counter(s.device) {
+	if s.device == format.FirstJob || counter > l.History.Tip().Counter(s.device) {
 		return nil
 	}
-	usedBy := l.Horizon()
-	if e, _, err := l.Find(s.device, counter); err == nil {
+	usedBy := l.History.Horizon()
+	if e, _, err := l.Past.Find(s.device, counter); err == nil {
 		usedBy = e.Size()
 	}
 	if usedBy <= s.job.Token.Since {

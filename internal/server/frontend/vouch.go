@@ -62,7 +62,7 @@ const (
 
 // handleVouch takes one from a client.
 func (s *session) handleVouch(body []byte) error {
-	f, tip := s.frontend, s.frontend.Ledger.Tip()
+	f, tip := s.frontend, s.frontend.Ledger.History.Tip()
 	var v format.Vouch
 	if codec.Decode(body, &v) != nil || v.Device != s.device && s.job == nil || v.Size > tip.Size() || !f.isSignedBy(s.key, &v) {
 		return refusal(wire.BadRequest, "the vouch is not this device's, or not for this history")
@@ -142,7 +142,7 @@ func (f *Frontend) ReceiveVouch(w VouchMsg) {
 	}
 	defer f.running.Done()
 	isSpare := w.Size <= f.vouchedSize.Load() // no client will be shown it
-	isChecked := w.Size <= f.Ledger.Tip().Size()
+	isChecked := w.Size <= f.Ledger.History.Tip().Size()
 	if isChecked && !isSpare && !f.isSigned(&w.Vouch) {
 		return
 	}
@@ -176,12 +176,12 @@ func (f *Frontend) recordOrderedVouch(v format.Vouch, now time.Time) {
 
 // isSigned reports whether an enrolled device has vouched so for an epoch that the ledger has.
 func (f *Frontend) isSigned(v *format.Vouch) bool {
-	d := f.Ledger.Tip().State.Policy.Device(v.Device)
+	d := f.Ledger.History.Tip().State.Policy.Device(v.Device)
 	return d != nil && f.isSignedBy(d.Key, v)
 }
 
 func (f *Frontend) isSignedBy(key format.PublicKey, v *format.Vouch) bool {
-	return key.SignedAgain(v.Claim(f.Ledger.Tip().State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature)
+	return key.SignedAgain(v.Claim(f.Ledger.History.Tip().State.Policy.HashAt(v.Size), f.Ledger.History.Head(v.Size).Root), v.Signature)
 }
 
 // mayBeTrue is isSigned that passes a vouch which is still early. f.mu is held.
@@ -190,7 +190,7 @@ func (f *Frontend) mayBeTrue(v *format.Vouch) bool { return v.Size > f.tip.Size(
 // LatestVouches returns the best vouches, for a node that has been away. The oldest come
 // first, or a user's vouch under a new policy would hide one that still counts.
 func (f *Frontend) LatestVouches() (words []VouchMsg) {
-	for _, v := range f.Ledger.Vouches() {
+	for _, v := range f.Ledger.History.Vouches() {
 		words = append(words, VouchMsg{Vouch: v})
 	}
 	slices.SortFunc(words, func(a, b VouchMsg) int { return cmp.Compare(a.Size, b.Size) })
@@ -278,7 +278,7 @@ func (f *Frontend) advanceVouched(now time.Time) bool {
 	for _, v := range f.vouched.Vouches {
 		kept = append(kept, v.Vouch)
 	}
-	f.Ledger.KeepVouches(kept)
+	f.Ledger.History.KeepVouches(kept)
 	return grown
 }
 
@@ -286,11 +286,11 @@ func (f *Frontend) advanceVouched(now time.Time) bool {
 // would accept them under the policy at that head.
 func (f *Frontend) setVouched(vouches []format.Vouch) bool {
 	vouched := &ledger.Vouched{Size: vouches[len(vouches)-1].Size}
-	h, err := f.Ledger.WarmHeader(vouched.Size - 1) // a cold one has expired or has later vouches, and the mutex is held
+	h, err := f.Ledger.History.WarmHeader(vouched.Size - 1) // a cold one has expired or has later vouches, and the mutex is held
 	if err != nil {
 		return false
 	}
-	policy, err := f.Ledger.Policy(&h)
+	policy, err := f.Ledger.History.Policy(&h)
 	if err != nil || len(vouches) < int(policy.Settings.Vouchers) {
 		return false
 	}
@@ -298,7 +298,7 @@ func (f *Frontend) setVouched(vouches []format.Vouch) bool {
 		if _, counts := voucherOf(policy, v.Device); !counts {
 			return false
 		}
-		vouched.Vouches = append(vouched.Vouches, proof.VouchProof{Vouch: v, After: f.Ledger.ConsistencyPath(vouched.Size, v.Size)})
+		vouched.Vouches = append(vouched.Vouches, proof.VouchProof{Vouch: v, After: f.Ledger.History.ConsistencyPath(vouched.Size, v.Size)})
 	}
 	f.vouched = vouched
 	f.vouchedSize.Store(vouched.Size)

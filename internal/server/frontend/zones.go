@@ -26,7 +26,7 @@ const (
 )
 
 func (f *Frontend) hasTwoZones() bool {
-	return f.Zones != nil && format.InTwoFailureZones(f.Ledger.Tip().State.Policy.Nodes)
+	return f.Zones != nil && format.InTwoFailureZones(f.Ledger.History.Tip().State.Policy.Nodes)
 }
 
 // needsBothZones leaves out what an administrator must be able to do without one: read, and change the nodes.
@@ -38,7 +38,7 @@ func needsBothZones(s *format.Structure) bool {
 // That device could then not drop the zones. It first waits for the zone, as the saves of others do.
 func (s *session) wouldStallAdmin(structure *format.Structure) (bool, error) {
 	f := s.frontend
-	if !f.hasTwoZones() || !needsBothZones(structure) || !f.Ledger.Tip().State.Policy.Users[s.user].Admin {
+	if !f.hasTwoZones() || !needsBothZones(structure) || !f.Ledger.History.Tip().State.Policy.Users[s.user].Admin {
 		return false, nil
 	}
 	s.setArriving(true)

@@ -86,7 +86,7 @@ func (t *AgeTracker) Old(age time.Duration) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, s := range slices.Backward(t.record.samples) {
-		if t.record.running-s.seen >= age && t.Ledger.Contains(s.head) {
+		if t.record.running-s.seen >= age && t.Ledger.History.Contains(s.head) {
 			return s.head.Size
 		}
 	}
@@ -101,7 +101,7 @@ func (t *AgeTracker) Run(ctx context.Context) {
 	saved := observed
 	var voted time.Time
 	for sleep(ctx, pollEvery) == nil {
-		retention := t.Ledger.Tip().State.Policy.Retention()
+		retention := t.Ledger.History.Tip().State.Policy.Retention()
 		spacing := sampleSpacing(retention)
 		observed = t.observe(observed, spacing)
 		if observed.Sub(saved) >= min(spacing, saveEvery) {
@@ -124,8 +124,8 @@ func sampleSpacing(retention time.Duration) time.Duration {
 
 // observe adds the time since the last observation, and returns that of this one.
 func (t *AgeTracker) observe(last time.Time, spacing time.Duration) time.Time {
-	head := t.Ledger.Head(t.Ledger.Tip().Size())
-	horizon := t.Ledger.Horizon()
+	head := t.Ledger.History.Head(t.Ledger.History.Tip().Size())
+	horizon := t.Ledger.History.Horizon()
 	now := time.Now() // after the head, which is therefore no younger
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -138,7 +138,7 @@ func (t *AgeTracker) observe(last time.Time, spacing time.Duration) time.Time {
 // vote proposes this node's opinion, if the log has another.
 func (t *AgeTracker) vote(retention, dateTolerance time.Duration) {
 	vote := ledger.AgeVote{Node: t.Self, Old: t.Old(retention), Date: t.Clock().UnixNano()}
-	last := t.Ledger.AgeVoteOf(t.Self)
+	last := t.Ledger.History.AgeVoteOf(t.Self)
 	unchanged := vote.Old == last.Old && time.Duration(vote.Date-last.Date).Abs() < dateTolerance
 	if vote.Old == 0 || unchanged {
 		return

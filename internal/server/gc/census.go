@@ -14,7 +14,7 @@ import (
 func (c *Collector) ServedContents(get ledger.BlockFunc, pace func() error, visit ledger.ContentFunc) error {
 	c.pruning.Lock()
 	defer c.pruning.Unlock()
-	if err := c.Ledger.ServedContentsThrough(get, pace, visit); !errors.Is(err, ledger.ErrLost) {
+	if err := c.Ledger.Lister.ServedContentsThrough(get, pace, visit); !errors.Is(err, ledger.ErrLost) {
 		return err
 	}
 	return nil
@@ -22,8 +22,8 @@ func (c *Collector) ServedContents(get ledger.BlockFunc, pace func() error, visi
 
 // AwaitCheckpoint returns once a checkpoint holds all that has been applied.
 func (c *Collector) AwaitCheckpoint(ctx context.Context) error {
-	size := c.Ledger.Tip().Size()
-	if c.Ledger.Saved() < size {
+	size := c.Ledger.History.Tip().Size()
+	if c.Ledger.History.Saved() < size {
 		c.Hurry()
 	}
 	return c.awaitSaved(ctx, size)
@@ -32,7 +32,7 @@ func (c *Collector) AwaitCheckpoint(ctx context.Context) error {
 // Fence voids the updates whose blocks were checked under an earlier policy than the present one.
 // It first gives them a moment to be ordered.
 func (c *Collector) Fence(ctx context.Context) error {
-	policy := c.Ledger.Tip().Header.Policy
+	policy := c.Ledger.History.Tip().Header.Policy
 	if policy == c.fencedPolicy {
 		return nil
 	}

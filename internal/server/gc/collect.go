@@ -115,7 +115,7 @@ func (c *Collector) Run(ctx context.Context) {
 	var tried time.Time // when that began
 	for ; ctx.Err() == nil; sleep(ctx, pollEvery) {
 		c.pruneCooled(ctx)
-		policy := c.Ledger.Tip().State.Policy
+		policy := c.Ledger.History.Tip().State.Policy
 		s := c.pace(policy)
 		now := c.Clock().Round(0)
 		if done.After(now) { // the clock was set back
@@ -147,9 +147,9 @@ func (c *Collector) Run(ctx context.Context) {
 
 // pace returns the schedule that rounds have for now.
 func (c *Collector) pace(policy *state.Policy) schedule {
-	size := c.Ledger.Tip().Size()
+	size := c.Ledger.History.Tip().Size()
 	now := time.Now()
-	s := c.slowdown.pace(now, scheduleOf(policy), max(c.Swept.Load(), 1) >= c.Ledger.Horizon())
+	s := c.slowdown.pace(now, scheduleOf(policy), max(c.Swept.Load(), 1) >= c.Ledger.History.Horizon())
 	if len(c.growth) == 0 || c.slowdown.at.Equal(now) {
 		c.growth.add(now, size)
 	}
@@ -159,13 +159,13 @@ func (c *Collector) pace(policy *state.Policy) schedule {
 // pruneCooled deletes the ledger's copy of history that has become cold. That cannot wait for a round, but takes at most a tenth of the time.
 func (c *Collector) pruneCooled(ctx context.Context) {
 	began := time.Now()
-	if began.Before(c.nextPrune) || !c.Ledger.HasCooled() || !c.pruning.TryLock() {
+	if began.Before(c.nextPrune) || !c.Ledger.Pruner.HasCooled() || !c.pruning.TryLock() {
 		return
 	}
-	_, err := c.Ledger.Prune(reach.NewPacer(ctx))
+	_, err := c.Ledger.Pruner.Prune(reach.NewPacer(ctx))
 	c.pruning.Unlock()
 	if err == nil {
-		err = c.Ledger.Compact(ctx)
+		err = c.Ledger.Pruner.Compact(ctx)
 	}
 	rest := 9 * time.Since(began)
 	if err != nil && ctx.Err() == nil {
@@ -200,7 +200,7 @@ func sleep(ctx context.Context, d time.Duration) error {
 
 // round frees no block that was used within grace, or after the last round.
 func (c *Collector) round(ctx context.Context, retention, grace time.Duration) error {
-	size, horizon := c.Ledger.Tip().Size(), c.Ledger.Horizon()
+	size, horizon := c.Ledger.History.Tip().Size(), c.Ledger.History.Horizon()
 	began, last, pace := time.Now(), c.last, reach.NewPacer(ctx)
 	c.growth.add(began, size)
 	limits, err := c.nextHorizon(retention, pace)
@@ -209,16 +209,16 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 	}
 	limits.SweepFence = last.size
 	// Whoever has looked a scratch file up has at least half a period to read it.
-	if began.Sub(last.time) >= c.Ledger.Tip().State.Policy.CollectionPeriod()/2 {
+	if began.Sub(last.time) >= c.Ledger.History.Tip().State.Policy.CollectionPeriod()/2 {
 		c.scratchFrom = last.size
 	}
 	now, err := c.agree(ctx, &limits)
 	if err != nil {
 		return err
 	}
-	chain := c.Ledger.Chain()
+	chain := c.Ledger.History.Chain()
 	c.pruning.Lock()
-	pruned, err := c.Ledger.Prune(pace)
+	pruned, err := c.Ledger.Pruner.Prune(pace)
 	c.pruning.Unlock()
 	freed := 0
 	if err == nil && last.size > 0 {
@@ -230,10 +230,10 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 	}
 	c.last = now
 	c.lastChain = chain
-	if err := c.Ledger.Compact(ctx); err != nil && ctx.Err() == nil {
+	if err := c.Ledger.Pruner.Compact(ctx); err != nil && ctx.Err() == nil {
 		c.Logger.Warn("expired history stays on the disk for now", "error", err)
 	}
-	c.Logger.Info("collected garbage", "horizon", c.Ledger.Horizon(), "records", pruned, "blocks", freed, "took", time.Since(began).Round(time.Millisecond))
+	c.Logger.Info("collected garbage", "horizon", c.Ledger.History.Horizon(), "records", pruned, "blocks", freed, "took", time.Since(began).Round(time.Millisecond))
 	if last.size == 0 && c.Blocks.LacksVersioning(ctx) { // the operator need not wait for a sweep to hear of it
 		c.Logger.Warn(bucket.ErrUnversioned.Error())
 	}
@@ -243,14 +243,14 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 // nextHorizon returns the limits of a later horizon, or zero ones. Its marks are
 // judged by the date that the nodes agree on, and not by this node's.
 func (c *Collector) nextHorizon(retention time.Duration, pace func() error) (ledger.Limits, error) {
-	_, date := c.Ledger.AgreedAge()
-	limits, err := c.Ledger.FindHorizon(date.Add(-state.ClockSlack(retention)), pace)
+	_, date := c.Ledger.History.AgreedAge()
+	limits, err := c.Ledger.Pruner.FindHorizon(date.Add(-state.ClockSlack(retention)), pace)
 	if err != nil || limits.Horizon == 0 {
 		return limits, err
 	}
 	// The votes are on the present period. Clients go by the one at the horizon,
 	// which may have been longer.
-	then, err := c.Ledger.PolicyAt(limits.Horizon)
+	then, err := c.Ledger.History.PolicyAt(limits.Horizon)
 	if err != nil || c.Ages.Old(max(retention, then.Retention())) < limits.Horizon {
 		return ledger.Limits{}, err
 	}
@@ -268,18 +268,18 @@ func (c *Collector) agree(ctx context.Context, limits *ledger.Limits) (now momen
 	if now.size, err = c.Barrier(); err != nil {
 		return now, err
 	}
-	if c.Ledger.Limits().SweepFence < limits.SweepFence {
+	if c.Ledger.History.Limits().SweepFence < limits.SweepFence {
 		return now, errors.New("the log lost the new limits")
 	}
 	// The nodes then sweep together. If one were stopped before its sweep, it would repair the others' garbage.
-	if c.Ledger.Tip().State.Policy.CollectionPeriod() > crowdedPeriod {
+	if c.Ledger.History.Tip().State.Policy.CollectionPeriod() > crowdedPeriod {
 		c.Hurry()
 	}
 	return now, c.awaitSaved(ctx, now.size)
 }
 
 func (c *Collector) awaitSaved(ctx context.Context, size uint64) (err error) {
-	for c.Ledger.Saved() < size && err == nil {
+	for c.Ledger.History.Saved() < size && err == nil {
 		err = sleep(ctx, awaitEvery)
 	}
 	return err

@@ -85,11 +85,11 @@ func (c *Cooler) report(ctx context.Context, err error) {
 // due returns the size up to which this node should make runs now, or 0.
 func (c *Cooler) due() uint64 {
 	now := time.Now()
-	c.seen = append(c.seen, moment{now, min(c.Ledger.Saved(), max(c.Vouched(), c.Ledger.Horizon()))})
+	c.seen = append(c.seen, moment{now, min(c.Ledger.History.Saved(), max(c.Vouched(), c.Ledger.History.Horizon()))})
 	for len(c.seen) > 1 && now.Sub(c.seen[1].time) >= c.WarmFor {
 		c.seen = c.seen[1:]
 	}
-	if end := c.Ledger.Chain().End(); end > c.ownEnd {
+	if end := c.Ledger.History.Chain().End(); end > c.ownEnd {
 		c.ownEnd = end
 		c.relieved = now
 	}
@@ -101,7 +101,7 @@ func (c *Cooler) due() uint64 {
 
 // rank counts the nodes that go before this one. The last go first, since the first are the likeliest to vote.
 func (c *Cooler) rank() (rank int) {
-	for _, n := range c.Ledger.Tip().State.Policy.Nodes {
+	for _, n := range c.Ledger.History.Tip().State.Policy.Nodes {
 		if n.ID > c.Self && n.State == format.NodeActive {
 			rank++
 		}
@@ -111,7 +111,7 @@ func (c *Cooler) rank() (rank int) {
 
 func (c *Cooler) addRun(ctx context.Context, by uint64) (isAdded bool, err error) {
 	least := max(int(usualLeastRun*min(c.WarmFor.Seconds()/DefaultWarmFor.Seconds(), 1)), leastRun)
-	link, err := c.cool(ctx, func(out cold.Sink) (*ledger.Cooling, error) { return c.Ledger.MakeRun(by, least, out) })
+	link, err := c.cool(ctx, func(out cold.Sink) (*ledger.Cooling, error) { return c.Ledger.Cooler.MakeRun(by, least, out) })
 	if link != nil {
 		c.ownEnd = link.To
 	}
@@ -120,16 +120,16 @@ func (c *Cooler) addRun(ctx context.Context, by uint64) (isAdded bool, err error
 
 // merge goes on until no row is left that can be merged. One with a lost block stays as it is.
 func (c *Cooler) merge(ctx context.Context) (err error) {
-	for rows := c.Ledger.Chain().Mergeable(); len(rows) > 0; {
+	for rows := c.Ledger.History.Chain().Mergeable(); len(rows) > 0; {
 		var link *cold.Link
-		link, err = c.cool(ctx, func(out cold.Sink) (*ledger.Cooling, error) { return c.Ledger.MakeMerged(rows[0], out) })
+		link, err = c.cool(ctx, func(out cold.Sink) (*ledger.Cooling, error) { return c.Ledger.Cooler.MakeMerged(rows[0], out) })
 		switch {
 		case errors.Is(err, cold.ErrLost):
 			rows = rows[1:]
 		case link == nil:
 			return err
 		default:
-			rows = c.Ledger.Chain().Mergeable()
+			rows = c.Ledger.History.Chain().Mergeable()
 		}
 	}
 	return err
@@ -168,7 +168,7 @@ func (c *Cooler) cool(ctx context.Context, build func(cold.Sink) (*ledger.Coolin
 	if err := c.Propose(codec.Encode(&item)); err != nil {
 		return nil, err
 	}
-	if _, err := c.Barrier(); err != nil || !slices.Contains(c.Ledger.Chain(), cooling.Link) {
+	if _, err := c.Barrier(); err != nil || !slices.Contains(c.Ledger.History.Chain(), cooling.Link) {
 		return nil, err
 	}
 	link := &cooling.Link

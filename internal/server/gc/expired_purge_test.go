@@ -61,7 +61,7 @@ func leakAndExpire(ctx context.Context, t *testing.T, c *inproc.Cluster) (first 
 	first = fixture.Must(alice.OpenFile(ctx, "/leak"))
 	replaced := fixture.Must(alice.WriteFile(ctx, "/leak", []byte("second secret"))).Epoch
 	ok(t, alice.SetRetention(ctx, time.Second))
-	for c.Frontend(0).Ledger.Horizon() <= replaced {
+	for c.Frontend(0).Ledger.History.Horizon() <= replaced {
 		keepBusy(ctx, c)
 	}
 	ok(t, alice.SetRetention(ctx, time.Hour))

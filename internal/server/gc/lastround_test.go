@@ -84,7 +84,7 @@ func TestARoundThatAShutdownCutsShortIsNotDone(t *testing.T) {
 			var item ledger.Item
 			ok(t, codec.Decode(encoded, &item))
 			server.Limit(*item.Limits)
-			return server.Checkpoint(func() error { return nil })
+			return server.Saver.Checkpoint(func() error { return nil })
 		},
 		Barrier: func() (uint64, error) { return server.Size(), nil },
 	}

@@ -20,16 +20,16 @@ func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, hor
 	margin := c.Blocks.SweepMargin()
 	idleSince, endsSlowdown := c.slowdown.limit(unusedSince.Add(-margin))
 	idle := c.growth.sizeBy(idleSince)
-	reached, kept := min(c.Ledger.PrunedTo(), c.Ledger.SavedHorizon()), contents(c.keptContents)
+	reached, kept := min(c.Ledger.Pruner.PrunedTo(), c.Ledger.History.SavedHorizon()), contents(c.keptContents)
 	// While the horizon is warm, the ledger keeps the states that lead to it from a checkpoint. If it has come to rest, so would their files.
-	isAtRest := horizon == c.Ledger.Horizon()
+	isAtRest := horizon == c.Ledger.History.Horizon()
 	isUnswept := max(reached, c.Swept.Load(), 1) < horizon
 	if isAtRest && isUnswept {
-		from := c.Ledger.Saved()
-		if c.Ledger.Tip().State.Policy.HadScratch() {
+		from := c.Ledger.History.Saved()
+		if c.Ledger.History.Tip().State.Policy.HadScratch() {
 			from = max(c.scratchFrom, idle)
 		}
-		if recent, ok := c.Ledger.WarmCheckpoint(from); ok {
+		if recent, ok := c.Ledger.Lister.WarmCheckpoint(from); ok {
 			reached, kept = horizon, c.servedContents(recent)
 		}
 	}
@@ -47,16 +47,16 @@ func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, hor
 type contents func(pace func() error, visit ledger.ContentFunc) error
 
 func (c *Collector) keptContents(pace func() error, visit ledger.ContentFunc) error {
-	return c.Ledger.Contents(c.scratchFrom, pace, visit)
+	return c.Ledger.Lister.Contents(c.scratchFrom, pace, visit)
 }
 
 // servedContents are those that clients may ask for, and the scratch files from a checkpoint on, which they may still be reading.
 func (c *Collector) servedContents(recent uint64) contents {
 	return func(pace func() error, visit ledger.ContentFunc) error {
-		if err := c.Ledger.ContentsSince(recent, pace, visit); err != nil {
+		if err := c.Ledger.Lister.ContentsSince(recent, pace, visit); err != nil {
 			return err
 		}
-		return c.Ledger.ServedContents(pace, visit)
+		return c.Ledger.Lister.ServedContents(pace, visit)
 	}
 }
 
@@ -94,10 +94,10 @@ func (c *Collector) markLive(ctx context.Context, s *candidates, kept contents) 
 		}
 		return block, err
 	}
-	isPurged := c.Ledger.Tip().State.Policy.IsPurged
+	isPurged := c.Ledger.History.Tip().State.Policy.IsPurged
 	walker := &reach.Walker{Get: unlessGone, Visit: s.mark, IsPurged: isPurged}
 	all := func(pace func() error, visit ledger.ContentFunc) error {
-		if err := c.Ledger.MergedBlocks(c.lastChain, visit); err != nil {
+		if err := c.Ledger.Lister.MergedBlocks(c.lastChain, visit); err != nil {
 			return err
 		}
 		return kept(pace, visit)
@@ -108,7 +108,7 @@ func (c *Collector) markLive(ctx context.Context, s *candidates, kept contents) 
 	}
 	// That of a version that is still served may come back, with a pack or from a backup, and then needs its blocks.
 	walker = &reach.Walker{Get: c.index, Visit: s.mark, IsPurged: isPurged}
-	err = reach.Walk(ctx, c.Ledger.ServedContents, walker.ForAll)
+	err = reach.Walk(ctx, c.Ledger.Lister.ServedContents, walker.ForAll)
 	if errors.Is(err, blockrpc.ErrMissing) {
 		return fmt.Errorf("no node has the index of a file, so nothing is freed until it is back, or that version has expired "+
 			"and is in no snapshot; 'forkguard cluster lost' names the file if it is a present one: %w", err)

@@ -75,25 +75,25 @@ func (a *ageVotes) agreed(p *state.Policy) (old uint64, date int64) {
 }
 
 // AgeVoteOf returns a node's latest vote, which has only zeros if there is none.
-func (l *Ledger) AgeVoteOf(node format.NodeID) AgeVote {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.ages.of(node)
+func (hist *History) AgeVoteOf(node format.NodeID) AgeVote {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	return hist.ages.of(node)
 }
 
 // AgreedAge returns the size of the history that a majority of the nodes find a
 // whole retention period old, and the date that a majority say it is at least.
-func (l *Ledger) AgreedAge() (old uint64, date time.Time) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	old, nanos := l.ages.agreed(l.tip().State.Policy)
+func (hist *History) AgreedAge() (old uint64, date time.Time) {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	old, nanos := hist.ages.agreed(hist.tip().State.Policy)
 	return old, time.Unix(0, nanos)
 }
 
 // HorizonDate returns the date by which the nodes judged the horizon's marks, in
 // Unix nanoseconds. A client whose clock is well before it cannot accept them.
-func (l *Ledger) HorizonDate() int64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.ages.horizonDate
+func (hist *History) HorizonDate() int64 {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	return hist.ages.horizonDate
 }

@@ -39,12 +39,12 @@ func TestBackdatedMarksExpireOnlyWhatAMajorityFindsOld(t *testing.T) {
 		{ledger.AgeVote{Node: 0, Old: 8, Date: 150}, 6, 150}, // its clock was mended
 	} {
 		s.Vote(step.vote)
-		if err := s.Checkpoint(nothing); err != nil {
+		if err := s.Saver.Checkpoint(nothing); err != nil {
 			t.Fatal(err)
 		}
 		s.Restart()
-		limits := fx.Must(s.FindHorizon(time.Now(), nothing))
-		_, date := s.AgreedAge()
+		limits := fx.Must(s.Pruner.FindHorizon(time.Now(), nothing))
+		_, date := s.History.AgreedAge()
 		if limits.Horizon != step.horizon || date.UnixNano() != step.date {
 			t.Errorf("after %+v the horizon is %d and the date %d", step.vote, limits.Horizon, date.UnixNano())
 		}
@@ -73,10 +73,10 @@ func TestAStateThatWasLatelyGivenOutAsThePresentDoesNotExpire(t *testing.T) {
 	horizonOnceOld := func(size uint64) uint64 {
 		s.Vote(ledger.AgeVote{Old: size, Date: 900})
 		nothing := func() error { return nil }
-		if err := s.Checkpoint(nothing); err != nil {
+		if err := s.Saver.Checkpoint(nothing); err != nil {
 			t.Fatal(err)
 		}
-		return fx.Must(s.FindHorizon(time.Now(), nothing)).Horizon
+		return fx.Must(s.Pruner.FindHorizon(time.Now(), nothing)).Horizon
 	}
 	old := s.Size()
 	s.Base = ledger.OwnBase

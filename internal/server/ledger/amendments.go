@@ -17,19 +17,19 @@ type encodedAmendments struct {
 }
 
 // EncodedAmendments returns the encodings, one after another, of some that Amendments has returned. The caller must not change them.
-func (l *Ledger) EncodedAmendments(some []format.Amendment) []byte {
+func (hist *History) EncodedAmendments(some []format.Amendment) []byte {
 	if len(some) == 0 {
 		return nil
 	}
 	from, to := some[0].Number, some[0].Number+uint64(len(some))
-	e := &l.encodedAmendments
+	e := &hist.encodedAmendments
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if len(e.starts) < 2 || !l.Tip().State.Policy.HasVersion(uint64(len(e.starts)-2), e.last) {
+	if len(e.starts) < 2 || !hist.Tip().State.Policy.HasVersion(uint64(len(e.starts)-2), e.last) {
 		e.data = nil
 		e.starts = []int{0}
 	}
-	if more := l.Amendments(uint64(len(e.starts)-1), to); len(more) > 0 {
+	if more := hist.Amendments(uint64(len(e.starts)-1), to); len(more) > 0 {
 		for i := range more {
 			e.data = codec.Append(e.data, &more[i])
 			e.starts = append(e.starts, len(e.data))

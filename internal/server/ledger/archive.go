@@ -11,7 +11,7 @@ import (
 // An Archive answers one caller's questions about the past. What it rebuilds is bounded
 // by its Pace alone, so sessions never wait for it.
 type Archive struct {
-	*Ledger
+	Past *Past
 	Pace Pace
 	// TracesFrom is a size before which a trace shows no epoch, as if that were the horizon.
 	TracesFrom uint64
@@ -29,25 +29,25 @@ func (p Pace) wait() error {
 }
 
 func (a Archive) view(size uint64) (*View, error) {
-	if v := a.cachedOrRecent(size); v != nil {
+	if v := a.Past.cachedOrRecent(size); v != nil {
 		return v, nil
 	}
 	if err := a.Pace.wait(); err != nil {
 		return nil, err
 	}
-	start, err := a.startFor(size)
+	start, err := a.Past.startFor(size)
 	if err != nil {
 		return nil, err
 	}
-	return a.rebuild(start, size, a.Pace)
+	return a.Past.rebuild(start, size, a.Pace)
 }
 
 // Epochs is like Replays, but shares no work with sessions, which would then wait
 // at its pace.
 func (a Archive) Epochs(from, to uint64) ([]proof.Epoch, error) {
-	return a.replayEach(from, to, func(number uint64) (*proof.Epoch, error) {
-		return a.replay(number, func(size uint64) (*View, error) {
-			if !a.Recent(size) {
+	return a.Past.replayEach(from, to, func(number uint64) (*proof.Epoch, error) {
+		return a.Past.replay(number, func(size uint64) (*View, error) {
+			if !a.Past.history.Recent(size) {
 				if err := a.Pace.wait(); err != nil {
 					return nil, err
 				}
@@ -67,7 +67,7 @@ func (a Archive) OldState(at, head uint64, queries []format.Query) (*proof.OldSt
 
 // prove shows whatever look sees of the state at one size of the history.
 func (a Archive) prove(at, head uint64, look func(*View, *merkle.Walk) error) (*proof.OldState, error) {
-	if err := a.retained(at); err != nil {
+	if err := a.Past.history.retained(at); err != nil {
 		return nil, err
 	}
 	v, err := a.view(at)
@@ -80,6 +80,6 @@ func (a Archive) prove(at, head uint64, look func(*View, *merkle.Walk) error) (*
 	if err := look(v, w); err != nil {
 		return nil, cmp.Or(w.Err(), err)
 	}
-	past, err := a.HeaderProof(at-1, head)
-	return &proof.OldState{HeaderProof: past, Witness: v.Witness(w)}, cmp.Or(err, w.Err(), a.Err())
+	past, err := a.Past.HeaderProof(at-1, head)
+	return &proof.OldState{HeaderProof: past, Witness: v.Witness(w)}, cmp.Or(err, w.Err(), a.Past.db.Err())
 }

@@ -41,9 +41,10 @@ func TestStoppedWorkIsNotLostAndAnswersStayRight(t *testing.T) {
 		},
 	} {
 		s, left := longAgo(t), 0
-		want := codec.Encode(fx.Must(ask(s.Archive)))
+		want := codec.Encode(fx.Must(ask(s.Archive())))
 		s.Restart()
-		s.Pace = func() error {
+		paced := s.Archive()
+		paced.Pace = func() error {
 			if left--; left < 0 {
 				return gone
 			}
@@ -53,7 +54,7 @@ func TestStoppedWorkIsNotLostAndAnswersStayRight(t *testing.T) {
 		tries, err := 0, gone
 		for ; errors.Is(err, gone) && tries < 20; tries++ {
 			left = 15 // too few for any of them
-			got, err = ask(s.Archive)
+			got, err = ask(paced)
 		}
 		if err != nil || tries == 1 || !bytes.Equal(codec.Encode(got), want) {
 			t.Errorf("%s was never stopped, or never right: %d tries, %v", name, tries, err)
@@ -67,7 +68,7 @@ func TestSessionsDoNotWaitForTheArchive(t *testing.T) {
 	t.Cleanup(calls.Wait)
 	for range cap(stuck) {
 		steps := 0
-		a := ledger.Archive{Ledger: s.Ledger, Pace: func() error {
+		a := ledger.Archive{Past: s.Ledger.Past, Pace: func() error {
 			if steps++; steps == 5 {
 				stuck <- struct{}{}
 				<-t.Context().Done()
@@ -81,7 +82,7 @@ func TestSessionsDoNotWaitForTheArchive(t *testing.T) {
 		for range cap(stuck) {
 			<-stuck
 		}
-		_, err := s.Replays(30, 31)
+		_, err := s.Past.Replays(30, 31)
 		done <- err
 	}()
 	select {
@@ -102,7 +103,7 @@ func TestAReplayKeepsItsViewAcrossEmptyEpochs(t *testing.T) {
 	}
 	s.Restart()
 	s.ForgetThePast()
-	if epochs := fx.Must(s.Archive.Epochs(5, 50)); len(epochs) != 45 || s.OldViews() != 1 {
+	if epochs := fx.Must(s.Archive().Epochs(5, 50)); len(epochs) != 45 || s.OldViews() != 1 {
 		t.Errorf("%d epochs took %d states from the disk", len(epochs), s.OldViews())
 	}
 }

@@ -20,15 +20,15 @@ import (
 // Backfill asks the sources once for all that is wanted, and keeps whatever they give. It runs beside everything
 // but CatchUp and itself. It calls fetched once it has stored what they gave, before the long work of replaying that.
 // What nobody gives is no error: it stays in the ledger's Lack.
-func (l *Ledger) Backfill(from Fetch, fetched func()) error {
-	f := l.newFetcher(from)
-	bases := l.savedBases()
-	for _, size := range l.Lack().Bases {
+func (tk *Taker) Backfill(from Fetch, fetched func()) error {
+	f := tk.newFetcher(from)
+	bases := tk.history.savedBases()
+	for _, size := range tk.history.Lack().Bases {
 		if err := f.fetchOldState(size); err != nil && !errors.Is(err, errNotGiven) {
 			return err
 		}
 	}
-	for _, s := range l.whatIsWanted().epochs {
+	for _, s := range tk.db.whatIsWanted().epochs {
 		if err := f.fetchEpochs(s); err != nil {
 			return err
 		}
@@ -40,7 +40,7 @@ func (l *Ledger) Backfill(from Fetch, fetched func()) error {
 	if err := cmp.Or(f.replayAll(), f.forgetExpired()); err != nil {
 		return err
 	}
-	l.setSought(!f.unanswered && (l.Sought() || l.Lack().IsZero() || f.stillRetains(bases)))
+	tk.db.setSought(!f.unanswered && (tk.db.Sought() || tk.history.Lack().IsZero() || f.stillRetains(bases)))
 	return nil
 }
 
@@ -50,33 +50,33 @@ func (f *fetcher) stillRetains(bases []uint64) bool {
 	if f.Freshen != nil && f.Freshen() != nil {
 		return false
 	}
-	limits := f.Limits()
-	return slices.Equal(bases, limits.bases(f.Tip().State.Policy))
+	limits := f.history.Limits()
+	return slices.Equal(bases, limits.bases(f.history.Tip().State.Policy))
 }
 
 // Wants reports whether Backfill has anything to do.
-func (l *Ledger) Wants() bool {
-	w := l.whatIsWanted()
+func (db *DB) Wants() bool {
+	w := db.whatIsWanted()
 	return len(w.epochs)+len(w.unreplayed) > 0
 }
 
 // fetchOldState makes a checkpoint of a state that an unreplayed span passes through.
 func (f *fetcher) fetchOldState(size uint64) error {
-	f.reshaping.Lock()
-	defer f.reshaping.Unlock()
-	head := f.Head(size)
+	f.db.reshaping.Lock()
+	defer f.db.reshaping.Unlock()
+	head := f.history.Head(size)
 	header, err := f.fetchHeader(head)
 	if err != nil {
 		return err
 	}
 	return f.fetchState(head, &header, func(b *batch, vector format.Vector) error {
-		w := *f.whatIsWanted()
+		w := *f.db.whatIsWanted()
 		before, _ := w.unreplayed.from(size)
 		if err := f.indexStored(b, Span{before.From, size}, vector); err != nil {
 			return err
 		}
 		w.unreplayed = w.unreplayed.without(Span{size, size})
-		return f.commitWanted(b, w)
+		return f.db.commitWanted(b, w)
 	})
 }
 
@@ -93,7 +93,7 @@ func (b *batch) putOwed(number uint64, counted []format.Counted, vector format.V
 
 // indexStored is putOwed for those epochs of a span that have been fetched.
 func (f *fetcher) indexStored(b *batch, s Span, vector format.Vector) error {
-	it, err := newScanIterator(f.db, &pebble.IterOptions{LowerBound: key(keyCounted, s.From), UpperBound: key(keyCounted, s.To)})
+	it, err := newScanIterator(f.db.Pebble, &pebble.IterOptions{LowerBound: key(keyCounted, s.From), UpperBound: key(keyCounted, s.To)})
 	if err != nil {
 		return err
 	}
@@ -107,9 +107,9 @@ func (f *fetcher) indexStored(b *batch, s Span, vector format.Vector) error {
 
 // fetchEpochs stores those of a wanted span that any source gives.
 func (f *fetcher) fetchEpochs(s Span) error {
-	head := f.Head(s.To)
+	head := f.history.Head(s.To)
 	for s.From < s.To {
-		horizon := f.savedWarmFrom()
+		horizon := f.history.savedWarmFrom()
 		r, err := f.fetchRun(s, head, horizon)
 		if err == nil {
 			err = f.storeRun(r, horizon)
@@ -126,9 +126,9 @@ func (f *fetcher) storeRun(r *run, horizon uint64) error {
 	if err := f.Pace.wait(); err != nil {
 		return err
 	}
-	f.reshaping.Lock()
-	defer f.reshaping.Unlock()
-	b := f.newBatch()
+	f.db.reshaping.Lock()
+	defer f.db.reshaping.Unlock()
+	b := f.db.newBatch()
 	defer b.Close()
 	var (
 		stored     Spans
@@ -138,7 +138,7 @@ func (f *fetcher) storeRun(r *run, horizon uint64) error {
 	)
 	for _, e := range r.inOrder() {
 		if checkpoint < e.Size() {
-			if checkpoint, vector, err = f.vectorFrom(e.Size()); err != nil {
+			if checkpoint, vector, err = f.db.vectorFrom(e.Size()); err != nil {
 				return err
 			}
 		}
@@ -154,29 +154,29 @@ func (f *fetcher) storeRun(r *run, horizon uint64) error {
 		stored = append(stored, Span{r.From, min(r.To, horizon)})
 	}
 	if len(r.epochs) > 0 { // what was called lost may follow from these
-		f.setSought(false)
+		f.db.setSought(false)
 	}
-	w := *f.whatIsWanted()
+	w := *f.db.whatIsWanted()
 	for _, s := range stored {
 		w.epochs = w.epochs.without(s)
 	}
-	return f.commitWanted(b, w)
+	return f.db.commitWanted(b, w)
 }
 
 // vectorFrom returns the first checkpoint of at least a size, and its vector.
-func (l *Ledger) vectorFrom(size uint64) (uint64, format.Vector, error) {
-	size, err := l.checkpointFrom(size)
+func (db *DB) vectorFrom(size uint64) (uint64, format.Vector, error) {
+	size, err := db.checkpointFrom(size)
 	if err != nil {
 		return 0, format.Vector{}, err
 	}
-	return l.vectorBefore(size)
+	return db.vectorBefore(size)
 }
 
 // replayToBases makes those that no source gave from the epochs before them, if those are here.
 // That is so if the horizon has risen since they were fetched.
 func (f *fetcher) replayToBases() error {
-	for _, size := range f.Lack().Bases {
-		s, _ := f.whatIsWanted().unreplayed.from(size)
+	for _, size := range f.history.Lack().Bases {
+		s, _ := f.db.whatIsWanted().unreplayed.from(size)
 		stored, err := f.canReplay(Span{s.From, size})
 		if err == nil && stored {
 			err = f.replay(Span{s.From, size}, s.To)
@@ -189,13 +189,13 @@ func (f *fetcher) replayToBases() error {
 }
 
 // canReplay reports whether the ledger has all of a span that may have expired, and the checkpoint before it.
-func (l *Ledger) canReplay(s Span) (bool, error) {
-	checkpoint, err := l.checkpointFrom(s.From)
-	if err != nil || checkpoint != s.From || l.whatIsWanted().epochs.overlap(s) {
+func (f *fetcher) canReplay(s Span) (bool, error) {
+	checkpoint, err := f.db.checkpointFrom(s.From)
+	if err != nil || checkpoint != s.From || f.db.whatIsWanted().epochs.overlap(s) {
 		return false, err
 	}
 	for number := s.From; number < s.To; number++ {
-		if _, err := l.readHeader(number); errors.Is(err, pebble.ErrNotFound) {
+		if _, err := f.db.readHeader(number); errors.Is(err, pebble.ErrNotFound) {
 			return false, nil
 		} else if err != nil {
 			return false, err
@@ -208,8 +208,8 @@ func (l *Ledger) canReplay(s Span) (bool, error) {
 // it fetches the first state that a source can give, and goes on from there.
 func (f *fetcher) replayAll() error {
 	for at := uint64(0); ; {
-		horizon := f.savedWarmFrom()
-		w := f.whatIsWanted()
+		horizon := f.history.savedWarmFrom()
+		w := f.db.whatIsWanted()
 		s, found := w.unreplayed.from(max(at, horizon))
 		if !found {
 			return nil
@@ -270,16 +270,18 @@ func (f *fetcher) firstCheckpointGiven(sizes Span) (uint64, error) {
 // more checkpoints on the way and at the end. next is the size of the one that is there already.
 func (f *fetcher) replay(s Span, next uint64) error {
 	f.detached = map[format.Stamp]uint64{}
-	past := f.diskOnly()
-	defer past.dropTree(pastTree)
-	header, err := f.Header(s.From - 1)
+	disk := diskOnlyOf(f.db, f.history, f.past)
+	second := newTree(disk.db)
+	writer := newWriter(disk.db, disk.history, second)
+	defer second.dropTree(pastTree)
+	header, err := f.past.Header(s.From - 1)
 	if err != nil {
 		return err
 	}
 	saved := &Epoch{Header: header}
-	policy, err := f.Policy(&header)
+	policy, err := f.history.Policy(&header)
 	if err == nil {
-		err = past.loadState(saved, policy, pastTree)
+		err = second.loadState(saved, policy, pastTree)
 	}
 	if err != nil {
 		return fmt.Errorf("loading the state at epoch %d: %w", s.From, err)
@@ -287,25 +289,25 @@ func (f *fetcher) replay(s Span, next uint64) error {
 	var epochs []*Epoch
 	var unsaved unsavedWork
 	for tip := saved; tip.Size() < s.To; {
-		e, err := f.readEpoch(tip.Size())
+		e, err := f.db.readEpoch(tip.Size())
 		if err == nil {
-			err = past.applyAgain(tip, e)
+			err = writer.applyAgain(tip, e)
 		}
 		if err != nil {
 			return err
 		}
-		past.tries.Reclaim(saved.version)
+		second.tries.Reclaim(saved.version)
 		tip = e
 		epochs = append(epochs, e)
 		if !unsaved.add(e) && tip.Size() < s.To {
 			continue
 		}
-		if err := f.saveReplayed(past, saved, epochs, next); err != nil {
+		if err := f.saveReplayed(second, saved, epochs, next); err != nil {
 			return err
 		}
 		if tip.Size() < s.To {
-			past.freezeTree()
-			past.flushTree(tip.Size())
+			second.freezeTree()
+			second.flushTree(tip.Size())
 		}
 		saved = tip
 		epochs = nil
@@ -313,19 +315,19 @@ func (f *fetcher) replay(s Span, next uint64) error {
 	return nil
 }
 
-// saveReplayed makes a checkpoint of the epochs that past has applied since its last.
-func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next uint64) error {
+// saveReplayed makes a checkpoint of the epochs that a second tree has got since its last.
+func (f *fetcher) saveReplayed(second *Tree, from *Epoch, epochs []*Epoch, next uint64) error {
 	if err := f.Pace.wait(); err != nil {
 		return err
 	}
-	f.reshaping.Lock()
-	defer f.reshaping.Unlock()
-	below, belowErr := f.checkpointFrom(from.Size())
-	above, aboveErr := f.checkpointFrom(next) // which may have expired itself
+	f.db.reshaping.Lock()
+	defer f.db.reshaping.Unlock()
+	below, belowErr := f.db.checkpointFrom(from.Size())
+	above, aboveErr := f.db.checkpointFrom(next) // which may have expired itself
 	if err := cmp.Or(belowErr, aboveErr); err != nil || below != from.Size() {
 		return cmp.Or(err, errors.New("the epochs have expired while they were replayed"))
 	}
-	b := f.newBatch()
+	b := f.db.newBatch()
 	defer b.Close()
 	to := epochs[len(epochs)-1]
 	b.putPlaces(epochs, to.Size())
@@ -334,34 +336,34 @@ func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next 
 	}
 	if to.Size() < next {
 		b.putCheckpoint(to.Size(), to.State.Vector, to.State.Tally)
-		changed, err := b.putDirs(from.version, to.version, to.Size(), past.dirUsages)
+		changed, err := b.putDirs(from.version, to.version, to.Size(), second.dirUsages)
 		for dir := range changed {
 			if f.detached[dir] != above {
 				f.detached[dir] = above
-				err = cmp.Or(err, f.detach(dir, above))
+				err = cmp.Or(err, f.db.detach(dir, above))
 			}
 		}
 		if err != nil {
 			return err
 		}
-		past.dirUsages.update(changed)
+		second.dirUsages.update(changed)
 	}
-	w := *f.whatIsWanted()
+	w := *f.db.whatIsWanted()
 	w.unreplayed = w.unreplayed.without(Span{from.Size(), to.Size()})
-	return f.commitWanted(b, w)
+	return f.db.commitWanted(b, w)
 }
 
 // forgetExpired drops the unreplayed spans in which no state is retained.
 func (f *fetcher) forgetExpired() error {
-	f.reshaping.Lock()
-	defer f.reshaping.Unlock()
-	horizon := f.savedWarmFrom()
-	bases := f.Lack().Bases
-	w := *f.whatIsWanted()
+	f.db.reshaping.Lock()
+	defer f.db.reshaping.Unlock()
+	horizon := f.history.savedWarmFrom()
+	bases := f.history.Lack().Bases
+	w := *f.db.whatIsWanted()
 	w.unreplayed = slices.DeleteFunc(slices.Clone(w.unreplayed), func(s Span) bool {
 		return s.To <= horizon && !slices.ContainsFunc(bases, Spans{s}.passThrough)
 	})
-	b := f.newBatch()
+	b := f.db.newBatch()
 	defer b.Close()
-	return f.commitWanted(b, w)
+	return f.db.commitWanted(b, w)
 }

@@ -14,7 +14,7 @@ func TestRemainsReadARottenBlockOnlyOnce(t *testing.T) {
 	for i := range 2000 {
 		a.Order(nil, format.Hash{byte(i), byte(i >> 8)})
 	}
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	a.Restart()
 	name, size := a.LargestTable('t')
 	fx.Must(0, a.Close())

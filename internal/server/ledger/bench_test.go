@@ -42,7 +42,7 @@ const maxBenchDevices = 25_000
 
 // An estate is a ledger with a tree shaped like that of dev load.
 type estate struct {
-	ledger.Archive
+	*ledger.Ledger
 	genesis *format.Genesis
 	blocks  *blockStore
 	dirs    []format.Path
@@ -102,7 +102,7 @@ func (s *estate) entry(changes ...format.Change) ledger.Entry {
 
 func (s *estate) entryOf(d int, changes ...format.Change) ledger.Entry {
 	s.count[d]++
-	u := fx.Update(s.Tip().State.Policy, changes...)
+	u := fx.Update(s.History.Tip().State.Policy, changes...)
 	u.Device, u.Counter, u.Prev, u.Update.Time = format.DeviceID(d), s.count[d], s.last[d], time.Now().UnixNano()
 	if u.Settled = u.Counter - 1; len(changes) == 0 {
 		u.Op, u.Update, u.SealedAt = format.OpSeal, format.Update{}, u.Update.Time
@@ -130,12 +130,12 @@ func (s *estate) apply(entries ...ledger.Entry) {
 // try returns the first entry's status.
 func (s *estate) try(entries ...ledger.Entry) format.Status {
 	s.index++
-	e := s.Apply(s.index, []ledger.Item{{Entries: entries}})[0]
+	e := s.Writer.Apply(s.index, []ledger.Item{{Entries: entries}})[0]
 	if len(e.Counted) != len(entries) {
 		panic("an update has no place")
 	}
-	if s.Backlog() > 400_000 {
-		s.Checkpoint(nothing)
+	if s.History.Backlog() > 400_000 {
+		s.Saver.Checkpoint(nothing)
 	}
 	return e.Counted[0].Result.Status
 }
@@ -165,8 +165,8 @@ func (s *estate) fill() {
 		}
 		if file%2_000_000 == 1_999_999 { // or the epochs would take more disk than the tree
 			s.index++
-			s.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: s.Saved()}}})
-			pruning.TryGo(func() error { _, err := s.Prune(nothing); return err })
+			s.Writer.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: s.History.Saved()}}})
+			pruning.TryGo(func() error { _, err := s.Pruner.Prune(nothing); return err })
 		}
 	}
 }
@@ -178,17 +178,17 @@ func (s *estate) checkpoints() (stop func()) {
 		for {
 			select {
 			case <-ticks:
-				s.Checkpoint(nothing)
+				s.Saver.Checkpoint(nothing)
 			case <-done:
 				return
 			}
 		}
 	}()
-	return func() { done <- true; s.Checkpoint(nothing) }
+	return func() { done <- true; s.Saver.Checkpoint(nothing) }
 }
 
 func (s *estate) prove(buf []byte, path format.Path) []byte {
-	v := fx.Must(s.View(s.Tip().Size()))
+	v := fx.Must(s.Past.View(s.History.Tip().Size()))
 	w := new(merkle.Walk)
 	w.Record()
 	defer w.Release()
@@ -213,14 +213,14 @@ func openEstate(b *testing.B) *estate {
 	s.genesis = genesis
 	s.Ledger = fx.Must(ledger.Open(o, genesis))
 	b.Cleanup(func() { s.Close() })
-	if s.index = s.Durable(); s.index == 0 {
+	if s.index = s.History.Durable(); s.index == 0 {
 		stop := s.checkpoints()
 		s.fill()
 		stop()
 	}
 	ready := time.Since(start)
 	for d := range format.DeviceID(*benchDevices) {
-		s.count[d], s.last[d] = s.Tip().State.Vector.At(d.Slot()), s.Tip().State.Device(new(merkle.Walk), d).Last
+		s.count[d], s.last[d] = s.History.Tip().State.Vector.At(d.Slot()), s.History.Tip().State.Device(new(merkle.Walk), d).Last
 	}
 	s.apply(s.epoch(1)...)
 	runtime.GC()
@@ -290,7 +290,7 @@ func (s *estate) benchApply(b *testing.B, updates, provers int) {
 }
 
 func (s *estate) benchCheck(b *testing.B, paths []format.Path) {
-	v, witnesses, bytes := s.Tip(), make([][]byte, len(paths)), 0
+	v, witnesses, bytes := s.History.Tip(), make([][]byte, len(paths)), 0
 	for i, path := range paths {
 		witnesses[i] = s.prove(nil, path)
 		bytes += len(witnesses[i])

@@ -19,15 +19,15 @@ func (b *batch) moveBookmark(from, to uint64) {
 }
 
 // loadBookmark is called before the first checkpoint. It fails if earlier ones are missing.
-func (l *Ledger) loadBookmark() (err error) {
-	l.bookmark, err = l.readBookmark()
+func (s *Saver) loadBookmark() (err error) {
+	s.bookmark, err = s.db.readBookmark()
 	return err
 }
 
 // readBookmark fails if checkpoints are missing. Earlier versions wrote no
 // bookmark and moved none, so there may be none, or an old one.
-func (l *Ledger) readBookmark() (bookmark uint64, err error) {
-	err = scan(l.db, key(keyMeta), func(size, _ []byte) error {
+func (db *DB) readBookmark() (bookmark uint64, err error) {
+	err = scan(db.Pebble, key(keyMeta), func(size, _ []byte) error {
 		switch {
 		case len(size) == 0: // meta itself
 		case len(size) != 8:

@@ -51,22 +51,22 @@ func TestALedgerThatHasLostACheckpointInTheMiddleIsDamaged(t *testing.T) {
 	defer remains.Close()
 	whole := s.Fork(fx.Must(remains.Target()).Head.Size)
 	defer whole.Close()
-	fx.Must(0, whole.Checkpoint(nothing))
+	fx.Must(0, whole.Saver.Checkpoint(nothing))
 	hashes := giverFunc(func(w io.Writer, r *ledger.Request) error {
 		if r.AsksForRun() {
 			return ledger.GiveNothing(w)
 		}
-		return whole.Give(w, r)
+		return whole.Giver.Give(w, r)
 	})
 	s.Options.FS = vfs.NewMem()
 	fx.Must(0, ledger.Succeed(s.Options, &team.Genesis, fx.Must(remains.Target()), from(remains, hashes)))
 	l := fx.Must(ledger.Open(s.Options, &team.Genesis))
 	defer l.Close()
 	backfill(l, remains)
-	if lack := l.Lack(); !slices.Equal(lack.Epochs, ledger.Spans{{From: 2, To: 3}}) {
+	if lack := l.History.Lack(); !slices.Equal(lack.Epochs, ledger.Spans{{From: 2, To: 3}}) {
 		t.Errorf("its successor lacks %v", lack)
 	}
-	if err := l.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); !errors.Is(err, ledger.ErrWanted) {
+	if err := l.Lister.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); !errors.Is(err, ledger.ErrWanted) {
 		t.Errorf("a sweep would get %v", err)
 	}
 }
@@ -80,7 +80,7 @@ func TestAPresentFileIsLiveThoughItsEpochIsLost(t *testing.T) {
 	s.checkpoint()
 	s.LoseStructures(s.Size() - 1)
 	live := false
-	fx.Must(0, s.Contents(0, unpaced, func(root format.Hash, _ uint8) error {
+	fx.Must(0, s.Lister.Contents(0, unpaced, func(root format.Hash, _ uint8) error {
 		live = live || root == write.Content.Root
 		return nil
 	}))

@@ -13,15 +13,15 @@ import (
 // are before the horizon. It has no epochs, and all of its changes count as made by the first. So it holds only its first state.
 
 // draftBridge returns the bridge over a span that cannot be replayed, or an empty draft while a state inside that is retained.
-func (l *Ledger) draftBridge(lost Span) (*runDraft, error) {
+func (co *Cooler) draftBridge(lost Span) (*runDraft, error) {
 	isInside := func(s format.Snapshot) bool { return Spans{lost}.passThrough(s.Size) }
 	// No snapshot can be made of a state that has expired, so the horizon is read first.
-	isRetained := l.Horizon() < lost.To || slices.ContainsFunc(l.Tip().State.Policy.Snapshots, isInside)
-	if isRetained || !l.Sought() {
+	isRetained := co.history.Horizon() < lost.To || slices.ContainsFunc(co.history.Tip().State.Policy.Snapshots, isInside)
+	if isRetained || !co.db.Sought() {
 		return &runDraft{}, nil
 	}
-	before, beforeErr := l.checkpointBefore(lost.From)
-	after, afterErr := l.checkpointBefore(lost.To)
+	before, beforeErr := co.past.checkpointBefore(lost.From)
+	after, afterErr := co.past.checkpointBefore(lost.To)
 	if err := cmp.Or(beforeErr, afterErr); err != nil {
 		return nil, err
 	}

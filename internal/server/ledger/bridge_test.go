@@ -11,8 +11,8 @@ import (
 // loseWarmEpochs goes on with a new ledger, to which nobody can give those.
 func (c *cooler) loseWarmEpochs(numbers ...uint64) {
 	fx.Must(c.client.Accept(c.Answer(c.client, nil, c.Size(), nil)))
-	fx.Must(0, c.Checkpoint(unpaced))
-	old := c.goOnWith(fx.Must(c.Target()), c.Ledger)
+	fx.Must(0, c.Saver.Checkpoint(unpaced))
+	old := c.goOnWith(fx.Must(c.History.Target()), c.Ledger)
 	for _, number := range numbers {
 		old.LoseStructures(number)
 	}
@@ -25,15 +25,15 @@ func TestLostEpochsExpireBesideAColdSnapshot(t *testing.T) {
 		c.work(false)
 		c.snapshot(0, c.update(fx.Do(format.MakeDir, "gone"), c.write("gone/file"), fx.Do(format.MakeDir, "gone/moved"), c.write("gone/moved/file")))
 		c.coolAll()
-		c.snapshot(1, c.Chain().End())
+		c.snapshot(1, c.History.Chain().End())
 		lost := c.Size()
 		c.snapshot(2, lost)
 		c.update(fx.Do(format.MakeDir, "new"), fx.Move("gone/moved", "new/moved"))
 		c.update(fx.Do(format.RemoveTree, "gone"), c.write("new/moved/file"))
 		c.work(false)
 		c.loseWarmEpochs(lost, lost+1, lost+2, c.Size()-1)
-		if c.cool(c.Size()); c.Lack().IsZero() || c.Chain().End() != c.Lack().Epochs[0].From {
-			t.Fatalf("cold history goes up to %d, and the ledger lacks %q, which have not expired", c.Chain().End(), c.Lack())
+		if c.cool(c.Size()); c.History.Lack().IsZero() || c.History.Chain().End() != c.History.Lack().Epochs[0].From {
+			t.Fatalf("cold history goes up to %d, and the ledger lacks %q, which have not expired", c.History.Chain().End(), c.History.Lack())
 		}
 
 		c.work(false)
@@ -42,8 +42,8 @@ func TestLostEpochsExpireBesideAColdSnapshot(t *testing.T) {
 			c.work(false)
 			c.cool(c.Size())
 		}
-		if !c.Lack().IsZero() {
-			t.Fatalf("with the horizon at %d, the ledger still lacks %q", c.Horizon(), c.Lack())
+		if !c.History.Lack().IsZero() {
+			t.Fatalf("with the horizon at %d, the ledger still lacks %q", c.History.Horizon(), c.History.Lack())
 		}
 		c.coolAll()
 		c.checkAnswers()

@@ -26,11 +26,11 @@ const maxFollowed = 1 << 16
 
 // CatchUp brings the ledger to a target. Nothing else may use it meanwhile. If it has leapt, it can only
 // be closed, and is at the target once it has been opened again. After an error it may be Partial.
-func (l *Ledger) CatchUp(t *Target, from Fetch) (leapt bool, err error) {
-	f := l.newFetcher(from)
-	size := l.Tip().Size()
+func (tk *Taker) CatchUp(t *Target, from Fetch) (leapt bool, err error) {
+	f := tk.newFetcher(from)
+	size := tk.history.Tip().Size()
 	if size > t.Head.Size {
-		return false, l.checkAhead(t)
+		return false, tk.checkAhead(t)
 	}
 	if err := f.checkpoint(); err != nil {
 		return false, err
@@ -50,16 +50,16 @@ func (l *Ledger) CatchUp(t *Target, from Fetch) (leapt bool, err error) {
 }
 
 // checkAhead is CatchUp for a target that has fewer epochs than the ledger.
-func (l *Ledger) checkAhead(t *Target) error {
-	holds := l.Contains(t.Head)
+func (tk *Taker) checkAhead(t *Target) error {
+	holds := tk.history.Contains(t.Head)
 	switch {
-	case l.Err() != nil:
-		return l.Err()
+	case tk.db.Err() != nil:
+		return tk.db.Err()
 	case !holds:
 		return ErrOtherHistory
-	case l.Partial():
+	case tk.history.Partial():
 		return errors.New("this ledger is beyond that checkpoint, and needs a later one")
-	case l.Durable() < t.Index(): // with more entries, its history would be no shorter
+	case tk.history.Durable() < t.Index(): // with more entries, its history would be no shorter
 		return ErrOtherHistory
 	}
 	return nil
@@ -77,19 +77,19 @@ func Succeed(o Options, genesis *format.Genesis, t *Target, from Fetch) error {
 	}
 	arrived := false
 	err := use(func(l *Ledger) (err error) {
-		arrived, err = l.LeapTowards(t, from)
+		arrived, err = l.Taker.LeapTowards(t, from)
 		return err
 	})
 	if err != nil || arrived {
 		return err
 	}
-	return use(func(l *Ledger) error { return l.FollowTo(t, from) })
+	return use(func(l *Ledger) error { return l.Taker.FollowTo(t, from) })
 }
 
 // LeapTowards has a new ledger take the state at a target, or else the first warm one. It reports whether it has arrived.
 // If not, the ledger must be opened again for FollowTo.
-func (l *Ledger) LeapTowards(t *Target, from Fetch) (arrived bool, err error) {
-	f := l.newFetcher(from)
+func (tk *Taker) LeapTowards(t *Target, from Fetch) (arrived bool, err error) {
+	f := tk.newFetcher(from)
 	if err := f.fetchSpine(t.Head); err != nil || t.Head.Size == 1 {
 		return false, err
 	}
@@ -99,7 +99,7 @@ func (l *Ledger) LeapTowards(t *Target, from Fetch) (arrived bool, err error) {
 	if t.limits.warmFrom() == 1 {
 		return false, nil
 	}
-	err = f.leap(&Target{Head: f.diskOnly().Head(t.limits.warmFrom()), limits: t.limits, partial: true})
+	err = f.leap(&Target{Head: diskOnlyOf(f.db, f.history, f.past).history.Head(t.limits.warmFrom()), limits: t.limits, partial: true})
 	if errors.Is(err, errNotGiven) && t.limits.Horizon <= 1 {
 		return false, nil
 	}
@@ -107,15 +107,15 @@ func (l *Ledger) LeapTowards(t *Target, from Fetch) (arrived bool, err error) {
 }
 
 // FollowTo replays the rest of the way after LeapTowards.
-func (l *Ledger) FollowTo(t *Target, from Fetch) error { return l.newFetcher(from).follow(t) }
+func (tk *Taker) FollowTo(t *Target, from Fetch) error { return tk.newFetcher(from).follow(t) }
 
-func (f *fetcher) checkpoint() error { return f.Checkpoint(f.Pace.wait) }
+func (f *fetcher) checkpoint() error { return f.saver.Checkpoint(f.Pace.wait) }
 
 // fetchSpine stores what every ledger must have of the epochs up to a head, amendments aside: their hashes and
 // their grants. Those are true of the history whether or not the ledger gets there.
 func (f *fetcher) fetchSpine(head format.Head) error {
-	line := f.Frontier(f.Tip().Size())
-	if err := cmp.Or(f.Err(), f.checkPrefix(line, head)); err != nil || line.Size == head.Size {
+	line := f.history.Frontier(f.history.Tip().Size())
+	if err := cmp.Or(f.db.Err(), f.checkPrefix(line, head)); err != nil || line.Size == head.Size {
 		return err
 	}
 	missed := Span{line.Size, head.Size}
@@ -125,7 +125,7 @@ func (f *fetcher) fetchSpine(head format.Head) error {
 		}
 	}
 	last, err := f.fetchHeader(head)
-	if err != nil || last.Policy == f.Tip().Header.Policy {
+	if err != nil || last.Policy == f.history.Tip().Header.Policy {
 		return err
 	}
 	if err := f.fetchGrants(missed, head); err != nil {
@@ -158,7 +158,7 @@ func (f *fetcher) checkPrefix(line format.Frontier, head format.Head) error {
 // If no source can prove the next leaves, it takes them unproven, and has them proved along with later ones.
 func (f *fetcher) fetchLeaves(line *format.Frontier, head format.Head) error {
 	const leafSize = len(format.Hash{})
-	b := f.newBatch()
+	b := f.db.newBatch()
 	defer b.Close()
 	var (
 		after             []format.Hash
@@ -216,7 +216,7 @@ func (b *batch) putLeaves(line format.Frontier, leaves []byte) format.Frontier {
 }
 
 func (f *fetcher) fetchGrants(missed Span, head format.Head) error {
-	b := f.newBatch()
+	b := f.db.newBatch()
 	defer b.Close()
 	request := &Request{piece: pieceGrants, head: head, span: missed}
 	whole := false
@@ -255,8 +255,8 @@ func (f *fetcher) commitIfFull(b *batch) error {
 // follow replays the epochs up to a target, whose spine has been fetched. It keeps what it has done if it fails.
 func (f *fetcher) follow(t *Target) error {
 	var unsaved unsavedWork
-	for f.Tip().Size() < t.Head.Size {
-		r, err := f.fetchRun(Span{f.Tip().Size(), t.Head.Size}, t.Head, 0)
+	for f.history.Tip().Size() < t.Head.Size {
+		r, err := f.fetchRun(Span{f.history.Tip().Size(), t.Head.Size}, t.Head, 0)
 		if err != nil {
 			return err
 		}
@@ -265,7 +265,7 @@ func (f *fetcher) follow(t *Target) error {
 			if e == nil {
 				return cmp.Or(f.saveFollowed(), fmt.Errorf("epoch %d: %w", number, errNotGiven))
 			}
-			if err := f.append(e); err != nil {
+			if err := f.writer.append(e); err != nil {
 				return err
 			}
 			if !unsaved.add(e) {
@@ -276,17 +276,17 @@ func (f *fetcher) follow(t *Target) error {
 			}
 		}
 	}
-	f.adopt(t)
+	f.writer.adopt(t)
 	return f.saveFollowed()
 }
 
 // append makes the next epoch of another ledger this one's tip.
-func (l *Ledger) append(e *Epoch) error {
-	if err := l.applyAgain(l.Tip(), e); err != nil {
-		return l.fail(err)
+func (wr *Writer) append(e *Epoch) error {
+	if err := wr.applyAgain(wr.history.Tip(), e); err != nil {
+		return wr.db.fail(err)
 	}
-	e.TreeBytes, e.Unflushed = l.treeBytes(), l.unflushedBytes()
-	l.tries.Reclaim(l.publishFollowed(e))
+	e.TreeBytes, e.Unflushed = wr.tree.treeBytes(), wr.tree.unflushedBytes()
+	wr.tree.tries.Reclaim(wr.history.publishFollowed(e))
 	return nil
 }
 
@@ -296,19 +296,19 @@ func (f *fetcher) saveFollowed() error {
 	if err := f.checkpoint(); err != nil {
 		return err
 	}
-	f.keepOnlyTip()
+	f.history.keepOnlyTip()
 	return nil
 }
 
 // leap makes the state at a target, whose spine has been fetched, the next checkpoint on disk.
 func (f *fetcher) leap(t *Target) error {
-	f.reshaping.Lock()
-	defer f.reshaping.Unlock()
+	f.db.reshaping.Lock()
+	defer f.db.reshaping.Unlock()
 	header, err := f.fetchHeader(t.Head)
 	if err != nil {
 		return err
 	}
-	policy := f.Tip().State.Policy
+	policy := f.history.Tip().State.Policy
 	amendments, err := f.fetchAmendments(policy, header.Policy, t.Head)
 	if err != nil {
 		return fmt.Errorf("the amendments: %w", err)
@@ -317,10 +317,10 @@ func (f *fetcher) leap(t *Target) error {
 		for i := range amendments {
 			b.put(key(keyAmendment, amendments[i].Number), &amendments[i])
 		}
-		missed := Span{f.Saved(), t.Head.Size}
-		w := f.whatIsWanted()
+		missed := Span{f.history.Saved(), t.Head.Size}
+		w := f.db.whatIsWanted()
 		b.put(key(keyWanted), &wanted{epochs: w.epochs.plus(missed), unreplayed: w.unreplayed.plus(missed)})
-		return b.commitTarget(t, policy.FS, f.lastBookmark())
+		return b.commitTarget(t, policy.FS, f.saver.lastBookmark())
 	})
 }
 

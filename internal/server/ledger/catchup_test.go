@@ -42,12 +42,14 @@ func from(givers ...giver) (f ledger.Fetch) {
 	return f
 }
 
-func backfill(l *ledger.Ledger, givers ...giver) { fx.Must(0, l.Backfill(from(givers...), func() {})) }
+func backfill(l *ledger.Ledger, givers ...giver) {
+	fx.Must(0, l.Taker.Backfill(from(givers...), func() {}))
+}
 
 // catchUp brings a closed ledger to a target, and returns it open.
 func catchUp(o ledger.Options, genesis *format.Genesis, t *ledger.Target, f ledger.Fetch) (l *ledger.Ledger, leapt bool, err error) {
 	l = fx.Must(ledger.Open(o, genesis))
-	if leapt, err = l.CatchUp(t, f); leapt {
+	if leapt, err = l.Taker.CatchUp(t, f); leapt {
 		fx.Must(0, l.Close())
 		l = fx.Must(ledger.Open(o, genesis))
 	}
@@ -67,7 +69,7 @@ func (a *aging) goOnWith(t *ledger.Target, givers ...giver) *ledger.Ledger {
 
 func (a *aging) presentContents() map[format.Hash]bool {
 	present := map[format.Hash]bool{}
-	fx.Must(0, a.PresentContents(unpaced, func(h format.Hash, _ uint8) error {
+	fx.Must(0, a.Lister.PresentContents(unpaced, func(h format.Hash, _ uint8) error {
 		present[h] = true
 		return nil
 	}))
@@ -78,32 +80,32 @@ func (a *aging) presentContents() map[format.Hash]bool {
 // present files stay as they were, and that every structure that is retained or owed keeps its place.
 func (a *aging) replace(meanwhile func()) {
 	fx.Must(a.client.Accept(a.Answer(a.client, nil, a.Size(), nil))) // the new ledger has no epoch to replay at first
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	present := a.presentContents()
-	atHorizon := fx.Must(a.View(a.Horizon())).Vector.At(a.client.Device.Slot())
-	if end := a.Chain().End(); end > 0 && fx.Must(a.View(end)).Vector.At(a.client.Device.Slot()) > atHorizon {
+	atHorizon := fx.Must(a.Past.View(a.History.Horizon())).Vector.At(a.client.Device.Slot())
+	if end := a.History.Chain().End(); end > 0 && fx.Must(a.Past.View(end)).Vector.At(a.client.Device.Slot()) > atHorizon {
 		atHorizon++ // a later one is owed in its place
 	}
 	epochs := map[uint32]uint64{}
-	for counter := max(atHorizon, 1); counter <= a.Tip().State.Vector.At(a.client.Device.Slot()); counter++ {
-		e, _, err := a.Find(a.client.Device, counter)
+	for counter := max(atHorizon, 1); counter <= a.History.Tip().State.Vector.At(a.client.Device.Slot()); counter++ {
+		e, _, err := a.Past.Find(a.client.Device, counter)
 		fx.Must(0, err)
 		epochs[counter] = e.Header.Number
 	}
-	old := a.goOnWith(fx.Must(a.Target()), a.Ledger)
+	old := a.goOnWith(fx.Must(a.History.Target()), a.Ledger)
 	if !maps.Equal(a.presentContents(), present) {
 		a.t.Fatal("the present files have changed")
 	}
 	meanwhile()
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	present = a.presentContents()
 	backfill(a.Ledger, old)
 	a.Restart()
-	if a.Wants() || !maps.Equal(a.presentContents(), present) {
-		a.t.Fatalf("the present files have changed, or it lacks %+v", a.Lack())
+	if a.Store.Wants() || !maps.Equal(a.presentContents(), present) {
+		a.t.Fatalf("the present files have changed, or it lacks %+v", a.History.Lack())
 	}
 	for counter, want := range epochs {
-		if e, _, err := a.Find(a.client.Device, counter); err != nil || e.Header.Number != want {
+		if e, _, err := a.Past.Find(a.client.Device, counter); err != nil || e.Header.Number != want {
 			a.t.Fatalf("structure %d is no longer found in epoch %d: %v", counter, want, err)
 		}
 	}
@@ -123,7 +125,7 @@ func newWanderer(t *testing.T, seed uint64) *wanderer {
 
 func (w *wanderer) wander(steps int, mayExpire bool) {
 	for range steps {
-		served := w.Horizon() + w.rand.Uint64N(w.Size()-w.Horizon()+1)
+		served := w.History.Horizon() + w.rand.Uint64N(w.Size()-w.History.Horizon()+1)
 		switch n := w.rand.IntN(28); {
 		case n < 3:
 			w.EndLoan()
@@ -136,7 +138,7 @@ func (w *wanderer) wander(steps int, mayExpire bool) {
 			w.save(fx.Update(w.client.Policy, w.randomChange(w.rand)), 0)
 		}
 		w.was[w.Size()] = w.files(w.Size())
-		w.heads[w.Size()] = w.Head(w.Size())
+		w.heads[w.Size()] = w.History.Head(w.Size())
 	}
 }
 
@@ -173,15 +175,15 @@ func TestALedgerThatKeepsFallingBehindKeepsWhatIsRetained(t *testing.T) {
 			if w.rand.IntN(6) == 0 {
 				return io.ErrUnexpectedEOF
 			}
-			return w.Give(out, r)
+			return w.Giver.Give(out, r)
 		})
 		for range 20 {
 			w.wander(1+w.rand.IntN(20), true)
-			fx.Must(0, w.Checkpoint(unpaced))
-			target := fx.Must(w.Target())
+			fx.Must(0, w.Saver.Checkpoint(unpaced))
+			target := fx.Must(w.History.Target())
 			l, _, _ := catchUp(away, &w.team.Genesis, target, from(unreliable))
 			backfill(l, unreliable)
-			fx.Must(l.Prune(unpaced))
+			fx.Must(l.Pruner.Prune(unpaced))
 			fx.Must(0, l.Close())
 			if w.rand.IntN(3) > 0 {
 				continue
@@ -189,11 +191,11 @@ func TestALedgerThatKeepsFallingBehindKeepsWhatIsRetained(t *testing.T) {
 			l, _, err := catchUp(away, &w.team.Genesis, target, from(w.Ledger))
 			fx.Must(0, err)
 			backfill(l, w.Ledger)
-			fx.Must(l.Prune(unpaced))
+			fx.Must(l.Pruner.Prune(unpaced))
 			fx.Must(0, l.Close())
 			l = fx.Must(ledger.Open(away, &w.team.Genesis))
-			if l.Wants() || l.Partial() || !reflect.DeepEqual(codec.Encode(fx.Must(l.Target())), codec.Encode(target)) {
-				w.t.Fatalf("it is at entry %d of %d, and lacks %+v", l.Durable(), w.Durable(), l.Lack())
+			if l.Store.Wants() || l.History.Partial() || !reflect.DeepEqual(codec.Encode(fx.Must(l.History.Target())), codec.Encode(target)) {
+				w.t.Fatalf("it is at entry %d of %d, and lacks %+v", l.History.Durable(), w.History.Durable(), l.History.Lack())
 			}
 			own := w.Ledger
 			w.Ledger = l
@@ -210,18 +212,18 @@ func TestANewLedgerProvesEveryOldState(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	for range 2 {
 		s.wander(r, 50)
-		vouches := []format.Vouch{team.Vouch(0, s.Head(5))}
-		s.KeepVouches(vouches)
+		vouches := []format.Vouch{team.Vouch(0, s.History.Head(5))}
+		s.History.KeepVouches(vouches)
 		s.checkpoint()
 		old := s.Ledger
 		defer old.Close()
 		s.Options.FS = vfs.NewMem()
-		l, leapt, err := catchUp(s.Options, &team.Genesis, fx.Must(old.Target()), from(old))
-		if err != nil || !leapt || !reflect.DeepEqual(l.Vouches(), vouches) {
-			t.Fatalf("it has leapt: %v, and has the vouches %v: %v", leapt, l.Vouches(), err)
+		l, leapt, err := catchUp(s.Options, &team.Genesis, fx.Must(old.History.Target()), from(old))
+		if err != nil || !leapt || !reflect.DeepEqual(l.History.Vouches(), vouches) {
+			t.Fatalf("it has leapt: %v, and has the vouches %v: %v", leapt, l.History.Vouches(), err)
 		}
 		s.Ledger = l
-		if _, err := l.View(s.Size() - 1); !errors.Is(err, ledger.ErrWanted) {
+		if _, err := l.Past.View(s.Size() - 1); !errors.Is(err, ledger.ErrWanted) {
 			t.Errorf("a state that it has leapt over gave %v", err)
 		}
 		backfill(l, old)
@@ -242,7 +244,7 @@ func (w countingWriter) Write(b []byte) (int, error) {
 // behind returns a closed ledger with the server's first epochs.
 func (a *aging) behind(size uint64) ledger.Options {
 	s := a.Fork(size)
-	fx.Must(0, errors.Join(s.Checkpoint(unpaced), s.Close()))
+	fx.Must(0, errors.Join(s.Saver.Checkpoint(unpaced), s.Close()))
 	return s.Options
 }
 
@@ -256,24 +258,24 @@ func TestALedgerThatWasAwayFetchesOnlyWhatItMissed(t *testing.T) {
 	a.Order([]ledger.Entry{{Structure: signed.Structure, Grants: []format.Grant{{Device: 0, Key: 0}}}})
 	a.Vote(ledger.AgeVote{Old: 2, Date: 3})
 	a.Limit(ledger.Limits{SweepFence: 4})
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 
 	sent := 0
-	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
-		return a.Give(countingWriter{w, &sent}, r)
+	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
+		return a.Giver.Give(countingWriter{w, &sent}, r)
 	})))
 	t.Cleanup(func() { l.Close() })
 	if err != nil || leapt || sent > 4<<10 {
 		t.Fatalf("it has leapt: %v, and was sent %d bytes: %v", leapt, sent, err)
 	}
 	a.wantWhole(l, a.Ledger)
-	if l.Limits().SweepFence != 4 || l.AgeVoteOf(0) != a.AgeVoteOf(0) || len(fx.Must(l.Grants(0))) != 1 {
-		t.Errorf("it has the limits %+v, the vote %+v and the grants %v", l.Limits(), l.AgeVoteOf(0), fx.Must(l.Grants(0)))
+	if l.History.Limits().SweepFence != 4 || l.History.AgeVoteOf(0) != a.History.AgeVoteOf(0) || len(fx.Must(l.History.Grants(0))) != 1 {
+		t.Errorf("it has the limits %+v, the vote %+v and the grants %v", l.History.Limits(), l.History.AgeVoteOf(0), fx.Must(l.History.Grants(0)))
 	}
 	for _, each := range []*ledger.Ledger{l, a.Ledger} {
-		each.Apply(a.Durable()+1, []ledger.Item{{}})
+		each.Writer.Apply(a.History.Durable()+1, []ledger.Item{{}})
 	}
-	if !a.Contains(l.Head(l.Tip().Size())) {
+	if !a.History.Contains(l.History.Head(l.History.Tip().Size())) {
 		t.Error("the next entry has made another epoch")
 	}
 }
@@ -284,7 +286,7 @@ func TestALedgerThatStopsHalfwaySaysSoUntilItHasCaughtUp(t *testing.T) {
 	a.save(fx.Update(a.client.Policy, a.write("first")), 0)
 	away := a.behind(a.Size())
 	a.makeManyFiles("missed")
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	runs := 0
 	dying := giverFunc(func(w io.Writer, r *ledger.Request) error {
 		if runs++; runs > 5 {
@@ -292,18 +294,18 @@ func TestALedgerThatStopsHalfwaySaysSoUntilItHasCaughtUp(t *testing.T) {
 		}
 		return miser{a.Ledger}.Give(w, r)
 	})
-	l, _, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(dying))
+	l, _, err := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), from(dying))
 	fx.Must(0, l.Close())
 	l = fx.Must(ledger.Open(away, &a.team.Genesis))
-	if size := l.Tip().Size(); err == nil || !l.Partial() || size <= 2 || size >= a.Size() || l.Durable() != 1 {
-		t.Errorf("it has %d epochs at entry %d, and is partial: %v: %v", size, l.Durable(), l.Partial(), err)
+	if size := l.History.Tip().Size(); err == nil || !l.History.Partial() || size <= 2 || size >= a.Size() || l.History.Durable() != 1 {
+		t.Errorf("it has %d epochs at entry %d, and is partial: %v: %v", size, l.History.Durable(), l.History.Partial(), err)
 	}
 	fx.Must(0, l.Close())
 
-	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(a.Ledger))
+	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), from(a.Ledger))
 	t.Cleanup(func() { l.Close() })
-	if err != nil || leapt || l.Partial() {
-		t.Fatalf("it has leapt: %v, and is partial: %v: %v", leapt, l.Partial(), err)
+	if err != nil || leapt || l.History.Partial() {
+		t.Fatalf("it has leapt: %v, and is partial: %v: %v", leapt, l.History.Partial(), err)
 	}
 	a.wantWhole(l, a.Ledger)
 }
@@ -320,18 +322,18 @@ func TestAStateThatCameOnlyInPartLeavesNoTrace(t *testing.T) {
 		}
 		a.save(fx.Update(a.client.Policy, ballast...), 0)
 	}
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	disk := vfs.NewMem()
 	o := ledger.Options{Dir: "new", FS: disk}
 	crashed := ledger.Options{Dir: o.Dir, FS: vfs.NewMem()}
 	l := fx.Must(ledger.Open(o, &a.team.Genesis))
 	levels := 0
-	_, err := l.CatchUp(fx.Must(a.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
+	_, err := l.Taker.CatchUp(fx.Must(a.History.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
 		if r.AsksForDirs() {
 			levels++
 		}
 		if levels < 2 {
-			return a.Give(w, r)
+			return a.Giver.Give(w, r)
 		}
 		if len(l.StoredRecords("l")) == 0 {
 			t.Error("no layer has been written yet")
@@ -348,7 +350,7 @@ func TestAStateThatCameOnlyInPartLeavesNoTrace(t *testing.T) {
 	a.save(fx.Update(a.client.Policy, fx.Do(format.Remove, "gone")), 0)
 	for _, a.Options = range []ledger.Options{o, crashed} {
 		a.Restart()
-		fx.Must(0, a.Checkpoint(unpaced))
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
 		a.Restart() // which checks the tree against its hashes
 	}
 }
@@ -358,15 +360,15 @@ func TestALedgerOfAnotherHistoryIsToldSoAndLeftAsItIs(t *testing.T) {
 	for range 3 {
 		a.save(fx.Update(a.client.Policy, a.write("file")), 0)
 	}
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	for _, size := range []uint64{a.Size() - 1, a.Size(), a.Size() + 1} {
 		forked := a.Fork(2)
 		for forked.Size() < size {
 			forked.Order(nil)
 		}
-		fx.Must(0, forked.Checkpoint(unpaced))
+		fx.Must(0, forked.Saver.Checkpoint(unpaced))
 		before := forked.StoredRecords(sharedKinds + "klm")
-		_, err := forked.CatchUp(fx.Must(a.Target()), from(forked.Ledger, a.Ledger))
+		_, err := forked.Taker.CatchUp(fx.Must(a.History.Target()), from(forked.Ledger, a.Ledger))
 		if !errors.Is(err, ledger.ErrOtherHistory) || !maps.Equal(forked.StoredRecords(sharedKinds+"klm"), before) {
 			t.Errorf("with %d epochs of %d: %v", size, a.Size(), err)
 		}
@@ -380,12 +382,12 @@ func TestNothingIsTakenThatDoesNotMatchTheHead(t *testing.T) {
 	for _, each := range []*aging{a, other, a, other} {
 		each.save(fx.Update(each.client.Policy, fx.Do(format.MakeDir, fmt.Sprint(each.Size())), each.write(fmt.Sprint(each.Size(), "/f"))), 0)
 		each.snapshot(0, each.Size())
-		fx.Must(0, each.Checkpoint(unpaced))
+		fx.Must(0, each.Saver.Checkpoint(unpaced))
 	}
 	garbler := func(at int) giver {
 		return giverFunc(func(w io.Writer, r *ledger.Request) error {
 			var answer bytes.Buffer
-			fx.Must(0, a.Give(&answer, r))
+			fx.Must(0, a.Giver.Give(&answer, r))
 			if r.IsCheckedByHashes() {
 				answer.Bytes()[at%answer.Len()] ^= 1
 			}
@@ -409,8 +411,8 @@ func TestNothingIsTakenThatDoesNotMatchTheHead(t *testing.T) {
 			}
 			return nil
 		}}}
-		l, _, err := catchUp(o, &a.team.Genesis, fx.Must(a.Target()), both)
-		fx.Must(0, errors.Join(err, l.Backfill(both, func() {})))
+		l, _, err := catchUp(o, &a.team.Genesis, fx.Must(a.History.Target()), both)
+		fx.Must(0, errors.Join(err, l.Taker.Backfill(both, func() {})))
 		a.wantWhole(l, a.Ledger)
 		l.Close()
 	}
@@ -429,25 +431,25 @@ func TestANewLedgerFetchesTheResultsThatADeviceIsOwed(t *testing.T) {
 	}
 	s.Limit(ledger.Limits{Horizon: s.Size()})
 	s.checkpoint()
-	fx.Must(s.Prune(unpaced))
-	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &team.Genesis, fx.Must(s.Target()), from(s.Ledger))
+	fx.Must(s.Pruner.Prune(unpaced))
+	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &team.Genesis, fx.Must(s.History.Target()), from(s.Ledger))
 	fx.Must(0, err)
 	defer l.Close()
 	remains := s.AsRemains()
 	backfill(l, giverFunc(func(w io.Writer, r *ledger.Request) error {
 		if !r.AsksForRun() {
-			return s.Give(w, r)
+			return s.Giver.Give(w, r)
 		}
-		return remains.Give(w, r.StartingAt(s.Horizon()-1))
+		return remains.Give(w, r.StartingAt(s.History.Horizon()-1))
 	}))
-	fx.Must(l.Prune(unpaced))
-	if _, _, err := l.Find(away.Device, 1); !errors.Is(err, ledger.ErrWanted) || !l.Lack().IsZero() {
-		t.Errorf("before they have come, it lacks %q, and a result gave %v", l.Lack(), err)
+	fx.Must(l.Pruner.Prune(unpaced))
+	if _, _, err := l.Past.Find(away.Device, 1); !errors.Is(err, ledger.ErrWanted) || !l.History.Lack().IsZero() {
+		t.Errorf("before they have come, it lacks %q, and a result gave %v", l.History.Lack(), err)
 	}
 	backfill(l, s.Ledger)
-	fx.Must(l.Prune(unpaced))
+	fx.Must(l.Pruner.Prune(unpaced))
 	for counter := uint32(1); counter <= 3; counter++ {
-		if e, _, err := l.Find(away.Device, counter); err != nil || e.Header.Number != uint64(counter) || l.Wants() {
+		if e, _, err := l.Past.Find(away.Device, counter); err != nil || e.Header.Number != uint64(counter) || l.Store.Wants() {
 			t.Errorf("structure %d: %v", counter, err)
 		}
 	}
@@ -456,8 +458,8 @@ func TestANewLedgerFetchesTheResultsThatADeviceIsOwed(t *testing.T) {
 func TestAStateIsNotPrunedWhileItIsBeingFetched(t *testing.T) {
 	a := newAging(t)
 	a.save(fx.Update(a.client.Policy, fx.Do(format.MakeDir, "d"), a.write("d/f")), 0)
-	fx.Must(0, a.Checkpoint(unpaced))
-	target := fx.Must(a.Target())
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
+	target := fx.Must(a.History.Target())
 	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, target, from(giverFunc(func(w io.Writer, r *ledger.Request) error {
 		if r.AsksForDirs() {
 			a.save(fx.Update(a.client.Policy, fx.Do(format.RemoveTree, "d")), 0)
@@ -465,7 +467,7 @@ func TestAStateIsNotPrunedWhileItIsBeingFetched(t *testing.T) {
 			a.limit(ledger.Limits{Horizon: a.Size()})
 			a.prune()
 		}
-		return a.Give(w, r)
+		return a.Giver.Give(w, r)
 	})))
 	t.Cleanup(func() { l.Close() })
 	if err != nil {
@@ -478,12 +480,12 @@ func TestEpochsAreReplayedLaterThoughTheHorizonHasRisenIntoThem(t *testing.T) {
 	seeds(t, 6, func(w *wanderer) {
 		w.wander(40, false)
 		w.snapshot(0, w.Size()/3)
-		fx.Must(0, w.Checkpoint(unpaced))
-		source := from(w.goOnWith(fx.Must(w.Target()), w.Ledger))
+		fx.Must(0, w.Saver.Checkpoint(unpaced))
+		source := from(w.goOnWith(fx.Must(w.History.Target()), w.Ledger))
 		var stopped error
 		source.Pace = func() error { return stopped }
-		if err := w.Backfill(source, func() { stopped = io.ErrClosedPipe }); !errors.Is(err, io.ErrClosedPipe) || w.Lack().NeedsOthers() || w.Sought() {
-			w.t.Fatalf("it lacks %q: %v", w.Lack(), err)
+		if err := w.Taker.Backfill(source, func() { stopped = io.ErrClosedPipe }); !errors.Is(err, io.ErrClosedPipe) || w.History.Lack().NeedsOthers() || w.Store.Sought() {
+			w.t.Fatalf("it lacks %q: %v", w.History.Lack(), err)
 		}
 		w.limit(ledger.Limits{Horizon: w.Size() * 2 / 3})
 		w.prune()
@@ -502,7 +504,7 @@ func TestEpochsThatHaveExpiredOnlyElsewhereStayWanted(t *testing.T) {
 	}
 	a.limit(ledger.Limits{Horizon: 3})
 	a.prune()
-	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.Target()), from(a.Ledger))
+	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.History.Target()), from(a.Ledger))
 	fx.Must(0, err)
 	defer l.Close()
 	a.save(fx.Update(a.client.Policy, a.write("file")), 0)
@@ -510,8 +512,8 @@ func TestEpochsThatHaveExpiredOnlyElsewhereStayWanted(t *testing.T) {
 	a.limit(ledger.Limits{Horizon: a.Size()})
 	a.EndLoan()
 	a.prune()
-	if backfill(l, a.Ledger); len(l.Lack().Epochs) == 0 {
-		t.Errorf("it lacks only %q", l.Lack())
+	if backfill(l, a.Ledger); len(l.History.Lack().Epochs) == 0 {
+		t.Errorf("it lacks only %q", l.History.Lack())
 	}
 }
 
@@ -529,18 +531,18 @@ func BenchmarkCatchUp(b *testing.B) {
 		s.OrderOps(ops...)
 		fx.Must(writer.Accept(s.Answer(writer, nil, s.Size(), nil)))
 		if n%6000 == 0 {
-			fx.Must(0, s.Checkpoint(nothing))
+			fx.Must(0, s.Saver.Checkpoint(nothing))
 		}
 	}
-	fx.Must(0, s.Checkpoint(nothing))
+	fx.Must(0, s.Saver.Checkpoint(nothing))
 	for name, size := range map[string]uint64{"away": 2, "new": 1} {
 		b.Run(name, func(b *testing.B) {
 			var untilServing time.Duration
 			for b.Loop() {
 				behind := s.Fork(size)
-				fx.Must(0, errors.Join(behind.Checkpoint(nothing), behind.Close()))
+				fx.Must(0, errors.Join(behind.Saver.Checkpoint(nothing), behind.Close()))
 				began := time.Now()
-				l, _, err := catchUp(behind.Options, &team.Genesis, fx.Must(s.Target()), from(s.Ledger))
+				l, _, err := catchUp(behind.Options, &team.Genesis, fx.Must(s.History.Target()), from(s.Ledger))
 				fx.Must(0, err)
 				untilServing += time.Since(began)
 				backfill(l, s.Ledger)

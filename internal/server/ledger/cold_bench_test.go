@@ -25,13 +25,13 @@ func BenchmarkCold(b *testing.B) {
 	var (
 		made             []format.Path
 		storing, cooling cost
-		first            = s.Tip().Size()
+		first            = s.History.Tip().Size()
 		coldBefore       = s.coldBytes()
 		hashesBefore     = s.BytesOf('t')
 	)
 	for second := 2; second <= *peakSeconds; second += 2 {
 		s.playPeak(2, &made)
-		storing.add(func() { s.Checkpoint(nothing) })
+		storing.add(func() { s.Saver.Checkpoint(nothing) })
 		if second%60 == 0 || second+2 > *peakSeconds {
 			cooling.add(s.coolAll)
 		}
@@ -45,20 +45,20 @@ func BenchmarkCold(b *testing.B) {
 	b.ReportMetric(storing.cpu.Seconds()/seconds, "checkpoint-cores")
 	b.ReportMetric(cooling.cpu.Seconds()/seconds, "cool-cores")
 	defer func() {
-		middle := (first + s.Chain().End()) / 2
+		middle := (first + s.History.Chain().End()) / 2
 		s.timed("replaying ten seconds", func() {
 			for size := middle; size < middle+10*peakEpochs; {
-				size += uint64(len(fx.Must(s.Epochs(size, middle+10*peakEpochs))))
+				size += uint64(len(fx.Must(s.Archive().Epochs(size, middle+10*peakEpochs))))
 			}
 		})
 		ignore := func(format.Hash, uint8) error { return nil }
-		s.timed("naming the present files", func() { fx.Must(0, s.PresentContents(nothing, ignore)) })
-		s.timed("naming all live blocks", func() { fx.Must(0, s.Contents(0, nothing, ignore)) })
+		s.timed("naming the present files", func() { fx.Must(0, s.Lister.PresentContents(nothing, ignore)) })
+		s.timed("naming all live blocks", func() { fx.Must(0, s.Lister.Contents(0, nothing, ignore)) })
 	}()
 	for range 5 {
 		s.ForgetThePast()
-		size := first + rand.Uint64N(s.Chain().End()-first)
-		s.timed(fmt.Sprint("the state at ", size), func() { fx.Must(s.OldState(size, s.Tip().Size(), []format.Query{{Path: s.some()}})) })
+		size := first + rand.Uint64N(s.History.Chain().End()-first)
+		s.timed(fmt.Sprint("the state at ", size), func() { fx.Must(s.Archive().OldState(size, s.History.Tip().Size(), []format.Query{{Path: s.some()}})) })
 	}
 }
 
@@ -78,21 +78,21 @@ func (s *estate) coolAll() {
 	out := cold.Sink{Put: s.blocks.put}
 	order := func(g *ledger.Cooling) bool {
 		s.index++
-		s.Apply(s.index, []ledger.Item{{Cooling: g}})
+		s.Writer.Apply(s.index, []ledger.Item{{Cooling: g}})
 		return g != nil
 	}
-	fx.Must(0, s.Checkpoint(nothing))
-	for order(fx.Must(s.MakeRun(s.Saved(), 0, out))) {
-		for len(s.Chain().Mergeable()) > 0 {
-			order(fx.Must(s.MakeMerged(s.Chain().Mergeable()[0], out)))
+	fx.Must(0, s.Saver.Checkpoint(nothing))
+	for order(fx.Must(s.Cooler.MakeRun(s.History.Saved(), 0, out))) {
+		for len(s.History.Chain().Mergeable()) > 0 {
+			order(fx.Must(s.Cooler.MakeMerged(s.History.Chain().Mergeable()[0], out)))
 		}
 	}
-	fx.Must(0, s.Checkpoint(nothing))
-	fx.Must(s.Prune(nothing))
+	fx.Must(0, s.Saver.Checkpoint(nothing))
+	fx.Must(s.Pruner.Prune(nothing))
 }
 
 func (s *estate) coldBytes() (bytes int) {
-	fx.Must(0, s.ColdBlocks(func(h format.Hash, _ uint8) error {
+	fx.Must(0, s.Lister.ColdBlocks(func(h format.Hash, _ uint8) error {
 		bytes += len(s.blocks.blocks[h])
 		return nil
 	}))
@@ -115,18 +115,18 @@ func BenchmarkReturn(b *testing.B) {
 	s.coolAll()
 	away := ledger.Options{Dir: b.TempDir(), Blocks: s.blocks.get}
 	snapshot, w := io.Pipe()
-	go func() { w.CloseWithError(s.Snapshot(w)) }()
+	go func() { w.CloseWithError(s.Store.Snapshot(w)) }()
 	fx.Must(0, ledger.Receive(away, snapshot))
 	var made []format.Path
 	for second := 2; second <= *peakSeconds; second += 2 {
 		s.playPeak(2, &made)
-		fx.Must(0, s.Checkpoint(nothing))
+		fx.Must(0, s.Saver.Checkpoint(nothing))
 		if second%60 == 0 && second <= *peakSeconds-300 {
 			s.coolAll()
 		}
 	}
 	var moved byteCount
-	counting := giverFunc(func(w io.Writer, r *ledger.Request) error { return s.Give(io.MultiWriter(w, &moved), r) })
+	counting := giverFunc(func(w io.Writer, r *ledger.Request) error { return s.Giver.Give(io.MultiWriter(w, &moved), r) })
 	step := func(what string, work func()) {
 		s.timed(what, work)
 		fmt.Printf("  %d MB moved\n", moved>>20)
@@ -136,14 +136,14 @@ func BenchmarkReturn(b *testing.B) {
 	open := func() { l = fx.Must(ledger.Open(away, s.genesis)) }
 	step("starting", open)
 	step("until it serves", func() {
-		if fx.Must(l.CatchUp(fx.Must(s.Target()), from(counting))) {
+		if fx.Must(l.Taker.CatchUp(fx.Must(s.History.Target()), from(counting))) {
 			fx.Must(0, l.Close())
 			open()
 		}
 	})
 	began := time.Now()
 	step("until it has replayed the warm history", func() {
-		fx.Must(0, l.Backfill(from(counting), func() { fmt.Println("ready after", time.Since(began)) }))
+		fx.Must(0, l.Taker.Backfill(from(counting), func() { fmt.Println("ready after", time.Since(began)) }))
 	})
 	l.Close()
 }

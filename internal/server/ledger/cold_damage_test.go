@@ -19,8 +19,8 @@ func TestColdHistoryMakesUpForDamageToTheOnlyLedger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c.t = t
 			l := c.successor(c.damaged(c.Server, at))
-			if !l.Lack().IsZero() || !maps.Equal(served(l), served(c.Ledger)) || !maps.Equal(c.filesIn(l, old), c.files(old)) {
-				t.Errorf("it has other files, and lacks %q", l.Lack())
+			if !l.History.Lack().IsZero() || !maps.Equal(served(l), served(c.Ledger)) || !maps.Equal(c.filesIn(l, old), c.files(old)) {
+				t.Errorf("it has other files, and lacks %q", l.History.Lack())
 			}
 		})
 	}
@@ -34,7 +34,7 @@ func TestDamagedWarmHeadersCostNoColdState(t *testing.T) {
 	c.makeManyFiles("a")
 	c.coolAll()
 	c.update(c.write("new"))
-	fx.Must(0, c.Checkpoint(unpaced))
+	fx.Must(0, c.Saver.Checkpoint(unpaced))
 	if l := c.successor(c.damaged(c.Server, flip{'h', 5})); !maps.Equal(c.filesIn(l, old), c.files(old)) {
 		t.Error("a cold state has other files")
 	}

@@ -66,17 +66,17 @@ func (c *cooler) sink() cold.Sink { return cold.Sink{Put: c.put, PageBytes: 2000
 
 // cool makes a run up to a size, and merges what can be merged.
 func (c *cooler) cool(by uint64) {
-	if run := fx.Must(c.MakeRun(by, 0, c.sink())); run != nil {
+	if run := fx.Must(c.Cooler.MakeRun(by, 0, c.sink())); run != nil {
 		c.Cool(run)
 	}
-	for len(c.Chain().Mergeable()) > 0 {
-		c.Cool(fx.Must(c.MakeMerged(c.Chain().Mergeable()[0], c.sink())))
+	for len(c.History.Chain().Mergeable()) > 0 {
+		c.Cool(fx.Must(c.Cooler.MakeMerged(c.History.Chain().Mergeable()[0], c.sink())))
 	}
 }
 
 // coolAll leaves the ledger with next to no history, on disk or in memory.
 func (c *cooler) coolAll() {
-	fx.Must(0, c.Checkpoint(unpaced))
+	fx.Must(0, c.Saver.Checkpoint(unpaced))
 	c.cool(c.Size())
 	c.sweep()
 	c.Restart()
@@ -98,7 +98,7 @@ func (c *cooler) work(mayExpire bool) {
 	}
 	c.Order(entries)
 	fx.Must(c.client.Accept(c.Answer(c.client, nil, c.Size(), nil)))
-	fx.Must(0, c.Checkpoint(unpaced))
+	fx.Must(0, c.Saver.Checkpoint(unpaced))
 }
 
 // checkAnswers compares every kind of answer about the past with that of a twin, which has it all in memory.
@@ -106,29 +106,29 @@ func (c *cooler) checkAnswers() {
 	twin, head := c.Fork(c.Size()), c.Size()
 	defer twin.Close()
 	same := func(what string, size uint64, ask func(ledger.Archive) (codec.Value, error)) {
-		got, err := ask(c.Archive)
-		if err != nil || !bytes.Equal(codec.Encode(got), codec.Encode(fx.Must(ask(twin.Archive)))) {
-			c.t.Fatalf("%s at size %d is wrong, with the horizon at %d and cold history up to %d: %v", what, size, c.Horizon(), c.Chain().End(), err)
+		got, err := ask(c.Archive())
+		if err != nil || !bytes.Equal(codec.Encode(got), codec.Encode(fx.Must(ask(twin.Archive())))) {
+			c.t.Fatalf("%s at size %d is wrong, with the horizon at %d and cold history up to %d: %v", what, size, c.History.Horizon(), c.History.Chain().End(), err)
 		}
 	}
 	needed := map[format.Hash]bool{}
 	for size := uint64(1); size <= head; size++ {
-		if size < c.Horizon() && !c.Tip().State.Policy.IsSnapshot(size) {
+		if size < c.History.Horizon() && !c.History.Tip().State.Policy.IsSnapshot(size) {
 			continue
 		}
 		files := (&aging{Server: twin, t: c.t}).files(size)
 		if maps.Copy(needed, files); !maps.Equal(c.files(size), files) {
 			c.t.Fatalf("size %d has changed", size)
 		}
-		if size < c.Horizon() || size == head {
+		if size < c.History.Horizon() || size == head {
 			continue
 		}
 		path := c.randomChange(c.rand).Path
 		same("a trace", size, func(a ledger.Archive) (codec.Value, error) { return a.Trace(size, head, path) })
 		same("an excerpt", size, func(a ledger.Archive) (codec.Value, error) { return a.Excerpt(size, size+1, head) })
-		c.checkLocate(twin, ledger.Sighting{ID: fx.Must(twin.Epoch(size - 1)).Stat(path).ID, Path: path, At: size})
-		for _, n := range fx.Must(twin.Epoch(size)).Counted {
-			if e, _, err := c.Find(n.Structure.Device, n.Structure.Counter); err != nil || e.Header.Number != size {
+		c.checkLocate(twin, ledger.Sighting{ID: fx.Must(twin.Past.Epoch(size - 1)).Stat(path).ID, Path: path, At: size})
+		for _, n := range fx.Must(twin.Past.Epoch(size)).Counted {
+			if e, _, err := c.Past.Find(n.Structure.Device, n.Structure.Counter); err != nil || e.Header.Number != size {
 				c.t.Fatalf("a structure of epoch %d is not found there: %v", size, err)
 			}
 			for _, change := range n.Structure.Update.Changes {
@@ -142,8 +142,8 @@ func (c *cooler) checkAnswers() {
 }
 
 func (c *cooler) checkLocate(twin *fx.Server, s ledger.Sighting) {
-	path, removedBy, err := c.Locate(s)
-	if wantPath, wantRemovedBy, _ := twin.Locate(s); s.ID != 0 && (err != nil || !reflect.DeepEqual(path, wantPath) || removedBy != wantRemovedBy) {
+	path, removedBy, err := c.Archive().Locate(s)
+	if wantPath, wantRemovedBy, _ := twin.Archive().Locate(s); s.ID != 0 && (err != nil || !reflect.DeepEqual(path, wantPath) || removedBy != wantRemovedBy) {
 		c.t.Fatalf("an entry of size %d is located wrongly: %v", s.At, err)
 	}
 }
@@ -194,8 +194,8 @@ func TestARunMayEndAnywhere(t *testing.T) {
 		for range 10 {
 			c.work(false)
 			other := c.Fork(c.Size())
-			fx.Must(0, other.Checkpoint(unpaced))
-			run := fx.Must(other.MakeRun(c.Size(), 0, c.sink()))
+			fx.Must(0, other.Saver.Checkpoint(unpaced))
+			run := fx.Must(other.Cooler.MakeRun(c.Size(), 0, c.sink()))
 			other.Close()
 			c.work(false)
 			c.Cool(run)
@@ -204,7 +204,7 @@ func TestARunMayEndAnywhere(t *testing.T) {
 		defer maker.Close()
 		c.Server = c.Fork(c.Size()) // which has only one checkpoint
 		c.Options.Blocks = c.get
-		fx.Must(0, c.Checkpoint(unpaced))
+		fx.Must(0, c.Saver.Checkpoint(unpaced))
 		c.Restart()
 		c.checkAnswers()
 	})
@@ -256,11 +256,11 @@ func TestAFileThatCameAndWentInARunIsInNoEarlierState(t *testing.T) {
 	c.update(c.write("a"))
 	c.coolAll()
 	c.update(c.write("b"))
-	fx.Must(0, c.Checkpoint(unpaced))
+	fx.Must(0, c.Saver.Checkpoint(unpaced))
 	other := c.Fork(c.update(fx.Do(format.Remove, "b")))
 	defer other.Close()
-	fx.Must(0, other.Checkpoint(unpaced))
-	c.Cool(fx.Must(other.MakeRun(c.Size(), 0, c.sink())))
+	fx.Must(0, other.Saver.Checkpoint(unpaced))
+	c.Cool(fx.Must(other.Cooler.MakeRun(c.Size(), 0, c.sink())))
 	c.sweep()
 	c.Restart()
 	c.checkAnswers()
@@ -277,7 +277,7 @@ func TestColdHistoryLeavesTheLedger(t *testing.T) {
 			c.save(fx.Update(c.client.Policy, fx.Do(format.Remove, name), c.write("kept")), 0)
 		}
 		c.coolAll()
-		fx.Must(0, c.Snapshot(&sizes[round]))
+		fx.Must(0, c.Store.Snapshot(&sizes[round]))
 	}
 	if perEpoch := (sizes[2] - sizes[1]) / epochs; perEpoch > 70 {
 		t.Errorf("%d bytes stay for each epoch", perEpoch)
@@ -292,9 +292,9 @@ func TestARunThatComesTooLateIsVoid(t *testing.T) {
 	} {
 		c := newCooler(newWanderer(t, 0))
 		c.work(false)
-		run := fx.Must(c.MakeRun(c.Size(), 0, c.sink()))
+		run := fx.Must(c.Cooler.MakeRun(c.Size(), 0, c.sink()))
 		meanwhile(c)
-		if c.Cool(run); slices.Contains(c.Chain(), run.Link) {
+		if c.Cool(run); slices.Contains(c.History.Chain(), run.Link) {
 			t.Errorf("a run counts after %s", name)
 		}
 	}
@@ -309,22 +309,22 @@ func TestLostColdHistoryStopsOnlySweepsAndOnlyUntilItExpires(t *testing.T) {
 	c.coolAll()
 	clear(c.blockStore.blocks)
 
-	_, oldState := c.OldState(2, c.Size(), nil)
-	_, epochs := c.Epochs(1, 3)
-	for _, err := range []error{oldState, epochs, c.Contents(0, unpaced, func(format.Hash, uint8) error { return nil })} {
+	_, oldState := c.Archive().OldState(2, c.Size(), nil)
+	_, epochs := c.Archive().Epochs(1, 3)
+	for _, err := range []error{oldState, epochs, c.Lister.Contents(0, unpaced, func(format.Hash, uint8) error { return nil })} {
 		if !errors.Is(err, ledger.ErrLost) {
 			t.Errorf("what needs lost history gives %v", err)
 		}
 	}
-	if start := fx.Must(c.ReplayStart(1, c.Size())); start.Header.Size() != c.Chain().End() {
-		t.Errorf("an audit goes on from size %d, and the loss ends at %d", start.Header.Size(), c.Chain().End())
+	if start := fx.Must(c.Archive().ReplayStart(1, c.Size())); start.Header.Size() != c.History.Chain().End() {
+		t.Errorf("an audit goes on from size %d, and the loss ends at %d", start.Header.Size(), c.History.Chain().End())
 	}
-	if _, _, err := c.Find(pending.Device, pending.Counter); err != nil {
+	if _, _, err := c.Past.Find(pending.Device, pending.Counter); err != nil {
 		t.Errorf("a device's last result needs a block: %v", err)
 	}
 	c.Limit(ledger.Limits{Horizon: c.Size()})
-	if c.sweep(); c.Err() != nil {
-		t.Error(c.Err())
+	if c.sweep(); c.Store.Err() != nil {
+		t.Error(c.Store.Err())
 	}
 }
 
@@ -332,14 +332,14 @@ func TestALedgerFollowsThroughColdHistory(t *testing.T) {
 	c := newCooler(newWanderer(t, 0))
 	away := ledger.Options{Dir: "away", FS: vfs.NewMem(), Blocks: c.get}
 	c.work(false)
-	l, _, err := catchUp(away, &c.team.Genesis, fx.Must(c.Target()), from(c.Ledger))
+	l, _, err := catchUp(away, &c.team.Genesis, fx.Must(c.History.Target()), from(c.Ledger))
 	backfill(fx.Must(l, err), c.Ledger)
 	l.Close()
 	for range 3 {
 		c.work(false)
 		c.coolAll()
 	}
-	l, leapt, err := catchUp(away, &c.team.Genesis, fx.Must(c.Target()), from(c.Ledger))
+	l, leapt, err := catchUp(away, &c.team.Genesis, fx.Must(c.History.Target()), from(c.Ledger))
 	fx.Must(0, err)
 	defer l.Close()
 	if leapt || !maps.Equal(served(l), served(c.Ledger)) {

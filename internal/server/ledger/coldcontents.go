@@ -19,7 +19,7 @@ func (visit ContentFunc) block(h format.Hash) error { return visit(h, 1) }
 
 // coldContents visits the blocks of cold history, and those files of its retained states that the state at
 // servedWarmFrom may lack, but for the snapshots with copies. If it cannot find them all, it visits the rest and fails with ErrWanted.
-func (l *Ledger) coldContents(m *Limits, p *state.Policy, copies []uint64, get BlockFunc, scratchFrom uint64, pace func() error, visit ContentFunc) error {
+func (l *Lister) coldContents(m *Limits, p *state.Policy, copies []uint64, get BlockFunc, scratchFrom uint64, pace func() error, visit ContentFunc) error {
 	walk := cold.Walk{History: cold.History{Chain: m.chain, Source: unpacking(get)}, Retained: m.retained(p), Block: visit.block}
 	walk.Run = func(run *cold.Stretch) error {
 		for r, err := range walk.Scan(run.Files, cold.Keys{}) {
@@ -42,8 +42,8 @@ func (l *Ledger) coldContents(m *Limits, p *state.Policy, copies []uint64, get B
 	}
 	// Other nodes may sweep by later limits meanwhile.
 	walk.Later = func() cold.Retained {
-		later := Limits{Horizon: l.Horizon(), chain: m.chain}
-		return withoutCopies(later.retained(l.Tip().State.Policy))
+		later := Limits{Horizon: l.history.Horizon(), chain: m.chain}
+		return withoutCopies(later.retained(l.history.Tip().State.Policy))
 	}
 	incomplete := walk.All()
 	uncopied := withoutCopies(walk.Retained).Snapshots
@@ -62,9 +62,9 @@ func (l *Ledger) coldContents(m *Limits, p *state.Policy, copies []uint64, get B
 }
 
 // coldSnapshotContents visits the files of a cold state that have changed since, and perhaps the others. It leaves out scratch files.
-func (l *Ledger) coldSnapshotContents(h cold.History, size uint64, withUnchanged bool, pace func() error, visit ContentFunc) error {
+func (l *Lister) coldSnapshotContents(h cold.History, size uint64, withUnchanged bool, pace func() error, visit ContentFunc) error {
 	h.Source = cached(new(sharedCache[format.Hash, []byte]), h.Source)
-	r, err := l.rewindThrough(h, size)
+	r, err := l.past.rewindThrough(h, size)
 	if err != nil {
 		return err
 	}
@@ -75,8 +75,8 @@ func (l *Ledger) coldSnapshotContents(h cold.History, size uint64, withUnchanged
 	if err := r.undo(cold.Keys{}, func(c cold.Change) error { return file(c.Dir, c.Before) }); err != nil || !withUnchanged {
 		return err
 	}
-	return l.eachDir(func(dir format.Stamp) error {
-		later, whole, err := l.scanDir(dir, r.checkpoint)
+	return l.db.eachDir(func(dir format.Stamp) error {
+		later, whole, err := l.db.scanDir(dir, r.checkpoint)
 		if err != nil || whole.isEmpty() {
 			return err
 		}
@@ -94,14 +94,14 @@ func (l *Ledger) coldSnapshotContents(h cold.History, size uint64, withUnchanged
 }
 
 // ColdBlocks visits only the blocks of cold history. If it cannot find them all, it visits the rest and fails with cold.ErrLost.
-func (l *Ledger) ColdBlocks(visit ContentFunc) error {
-	limits, policy := l.savedLimitsAndPolicy()
-	walk := cold.Walk{History: cold.History{Chain: limits.chain, Source: unpacking(l.options.Blocks)}, Retained: limits.retained(policy), Block: visit.block}
+func (l *Lister) ColdBlocks(visit ContentFunc) error {
+	limits, policy := l.history.savedLimitsAndPolicy()
+	walk := cold.Walk{History: cold.History{Chain: limits.chain, Source: unpacking(l.db.options.Blocks)}, Retained: limits.retained(policy), Block: visit.block}
 	return walk.All()
 }
 
 // MergedBlocks visits those of an earlier chain that merges may have made needless since.
-func (l *Ledger) MergedBlocks(earlier cold.Chain, visit ContentFunc) error {
-	walk := cold.Walk{History: cold.History{Chain: earlier, Source: unpacking(l.options.Blocks)}, Block: visit.block}
+func (l *Lister) MergedBlocks(earlier cold.Chain, visit ContentFunc) error {
+	walk := cold.Walk{History: cold.History{Chain: earlier, Source: unpacking(l.db.options.Blocks)}, Block: visit.block}
 	return walk.Nets()
 }

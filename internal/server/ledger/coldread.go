@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/cold"
 )
@@ -22,7 +23,31 @@ import (
 // cold.ErrLost only if no node has that block. It is called concurrently.
 type BlockFunc func(format.Hash) ([]byte, error)
 
-// sharedPast is what a ledger shares with those that diskOnly makes of it.
+// A Past shows any epoch or state that is retained, be it in memory, warm or cold. It is safe for concurrent use.
+type Past struct {
+	db      *DB
+	history *History
+	views   viewCache
+	replays sharedCache[uint64, *proof.Epoch]
+	epochs  sharedCache[uint64, *Epoch]
+	shared  *sharedPast
+}
+
+// newPast returns that of a history.
+func newPast(db *DB, history *History) *Past {
+	past := &Past{db: db, history: history, shared: new(sharedPast)}
+	past.views.building = make(chan struct{}, viewBuilders)
+	return past
+}
+
+// over returns the same past as another handle and its history see it. It caches its own states.
+func (past *Past) over(db *DB, history *History) *Past {
+	other := newPast(db, history)
+	other.shared = past.shared
+	return other
+}
+
+// sharedPast is what a Past shares with those that Over makes of it.
 type sharedPast struct {
 	pages     sharedCache[format.Hash, []byte] // of cold history
 	migrating sync.Mutex                       // held to make an undo log by replay
@@ -61,22 +86,22 @@ func cached(pages *sharedCache[format.Hash, []byte], read cold.Source) cold.Sour
 }
 
 // savedBounds returns the limits of the last checkpoint, by which Prune goes.
-func (l *Ledger) savedBounds() Limits {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.savedLimits
+func (hist *History) savedBounds() Limits {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	return hist.savedLimits
 }
 
 // coldAt returns the cold history for reading the state with a size, and whether it holds that.
-func (l *Ledger) coldAt(size uint64) (cold.History, bool) {
-	chain, read := l.savedBounds().chain, cached(&l.shared.pages, unpacking(l.blocks()))
+func (past *Past) coldAt(size uint64) (cold.History, bool) {
+	chain, read := past.history.savedBounds().chain, cached(&past.shared.pages, unpacking(past.db.blocks()))
 	return cold.History{Chain: chain, Source: func(h format.Hash) ([]byte, error) {
 		page, err := read(h)
 		if !errors.Is(err, cold.ErrLost) {
 			return page, err
 		}
-		now := l.Chain()
-		if l.retained(size) != nil || !slices.Equal(chain, now[:min(len(now), len(chain))]) { // so it may have been garbage
+		now := past.history.Chain()
+		if past.history.retained(size) != nil || !slices.Equal(chain, now[:min(len(now), len(chain))]) { // so it may have been garbage
 			return nil, errPruned
 		}
 		return nil, errColdLost
@@ -84,9 +109,9 @@ func (l *Ledger) coldAt(size uint64) (cold.History, bool) {
 }
 
 // coldSinceHorizon is coldAt for the states from a size on that have not expired. It also returns the first.
-func (l *Ledger) coldSinceHorizon(size uint64) (cold.History, uint64, bool) {
-	size = max(size, l.Horizon())
-	h, holds := l.coldAt(size)
+func (past *Past) coldSinceHorizon(size uint64) (cold.History, uint64, bool) {
+	size = max(size, past.history.Horizon())
+	h, holds := past.coldAt(size)
 	return h, size, holds
 }
 
@@ -96,9 +121,9 @@ func isElsewhere(err error) bool {
 }
 
 // coldRecord decodes the first record from a key on, in the Epochs table of the run that holds a state.
-func (l *Ledger) coldRecord(h cold.History, size uint64, from []byte, v codec.Value) (k []byte, err error) {
+func (past *Past) coldRecord(h cold.History, size uint64, from []byte, v codec.Value) (k []byte, err error) {
 	var run cold.Stretch
-	err = l.orSpared(h, size, func(h cold.History) (err error) {
+	err = past.orSpared(h, size, func(h cold.History) (err error) {
 		run, err = h.Run(size)
 		return err
 	})
@@ -113,44 +138,44 @@ func (l *Ledger) coldRecord(h cold.History, size uint64, from []byte, v codec.Va
 }
 
 // Header returns that of an epoch.
-func (l *Ledger) Header(number uint64) (format.Header, error) {
-	header, err := l.WarmHeader(number)
+func (past *Past) Header(number uint64) (format.Header, error) {
+	header, err := past.history.WarmHeader(number)
 	if !isElsewhere(err) {
 		return header, err
 	}
-	h, isCold := l.coldAt(number + 1)
+	h, isCold := past.coldAt(number + 1)
 	if !isCold {
 		return header, err
 	}
 	var e storedEpoch
-	_, err = l.coldRecord(h, number+1, key(coldEpoch, number), &e)
-	if err == nil && !l.isTrueHeader(&e.Header, number) {
-		err = cmp.Or(l.Err(), errColdLost)
+	_, err = past.coldRecord(h, number+1, key(coldEpoch, number), &e)
+	if err == nil && !past.history.isTrueHeader(&e.Header, number) {
+		err = cmp.Or(past.db.Err(), errColdLost)
 	}
 	return e.Header, err
 }
 
 // storedEpoch returns one that is in a checkpoint, be it warm or cold.
-func (l *Ledger) storedEpoch(number uint64) (*Epoch, error) {
-	e, err := l.readEpoch(number)
+func (past *Past) storedEpoch(number uint64) (*Epoch, error) {
+	e, err := past.db.readEpoch(number)
 	if !isElsewhere(err) {
 		return e, err
 	}
-	h, isCold := l.coldAt(number)
+	h, isCold := past.coldAt(number)
 	if !isCold {
 		return e, err
 	}
-	e, err = l.epochIn(h, number)
-	if err == nil && !l.isTrue(e, number) {
-		return nil, cmp.Or(l.Err(), errColdLost)
+	e, err = past.epochIn(h, number)
+	if err == nil && !past.history.isTrue(e, number) {
+		return nil, cmp.Or(past.db.Err(), errColdLost)
 	}
 	return e, err
 }
 
 // epochIn returns one that the chain holds, unchecked. The first run has the header of the genesis.
-func (l *Ledger) epochIn(h cold.History, number uint64) (*Epoch, error) {
+func (past *Past) epochIn(h cold.History, number uint64) (*Epoch, error) {
 	var stored storedEpoch
-	if _, err := l.coldRecord(h, max(number, 1), key(coldEpoch, number), &stored); err != nil {
+	if _, err := past.coldRecord(h, max(number, 1), key(coldEpoch, number), &stored); err != nil {
 		return nil, err
 	}
 	e := newEpoch(stored.Header, stored.Counted)
@@ -159,14 +184,14 @@ func (l *Ledger) epochIn(h cold.History, number uint64) (*Epoch, error) {
 }
 
 // coldTallyBefore returns the last stored tally of at most a size that the chain holds, and its size.
-func (l *Ledger) coldTallyBefore(h cold.History, size uint64) (tally format.Tally, at uint64, err error) {
-	k, err := l.coldRecord(h, size, key(coldTally, ^size), &tally)
+func (past *Past) coldTallyBefore(h cold.History, size uint64) (tally format.Tally, at uint64, err error) {
+	k, err := past.coldRecord(h, size, key(coldTally, ^size), &tally)
 	return tally, ^numberIn(k, 0), err
 }
 
 // coldEpochOf is epochOf for cold history that has not expired.
-func (l *Ledger) coldEpochOf(place format.Stamp) (uint64, error) {
-	h, from, isCold := l.coldSinceHorizon(0)
+func (past *Past) coldEpochOf(place format.Stamp) (uint64, error) {
+	h, from, isCold := past.coldSinceHorizon(0)
 	if !isCold || place.Counter() == 0 {
 		return 0, pebble.ErrNotFound
 	}
@@ -182,7 +207,7 @@ func (l *Ledger) coldEpochOf(place format.Stamp) (uint64, error) {
 	if isSure {
 		return c.Epoch, nil
 	}
-	e, err := l.sharedEpoch(c.Epoch)
+	e, err := past.sharedEpoch(c.Epoch)
 	if err == nil && e.indexOf(place) < 0 {
 		return 0, pebble.ErrNotFound
 	}
@@ -208,8 +233,8 @@ func counterBefore(d format.DeviceID, c cold.Change) uint32 {
 }
 
 // lastColdRemoval is lastRemoval for the same.
-func (l *Ledger) lastColdRemoval(at uint64, path format.Path) (last uint64, err error) {
-	h, from, isCold := l.coldSinceHorizon(0)
+func (past *Past) lastColdRemoval(at uint64, path format.Path) (last uint64, err error) {
+	h, from, isCold := past.coldSinceHorizon(0)
 	for depth := 0; isCold && from < at && depth < len(path); depth++ {
 		c, err := h.Last(removalOf(path[:depth+1]), from, func(c cold.Change) bool { return c.Epoch < at })
 		if err != nil {
@@ -221,8 +246,8 @@ func (l *Ledger) lastColdRemoval(at uint64, path format.Path) (last uint64, err 
 }
 
 // nextColdRemoval returns the first such epoch after a size that removed a path or an ancestor, or 0.
-func (l *Ledger) nextColdRemoval(size uint64, path format.Path) (first uint64, err error) {
-	h, from, isCold := l.coldSinceHorizon(size)
+func (past *Past) nextColdRemoval(size uint64, path format.Path) (first uint64, err error) {
+	h, from, isCold := past.coldSinceHorizon(size)
 	for depth := 0; isCold && depth < len(path); depth++ {
 		number, err := h.First(removalOf(path[:depth+1]), from)
 		if err != nil {

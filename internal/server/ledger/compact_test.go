@@ -26,11 +26,11 @@ func TestExpiredHistoryLeavesTheDisk(t *testing.T) {
 		if status := a.save(fx.Update(a.client.Policy, changes...), 0); status != format.OK {
 			t.Fatal(status)
 		}
-		fx.Must(0, a.Checkpoint(unpaced))
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
 	}
 	a.limit(ledger.Limits{Horizon: a.Size()})
 	a.prune()
-	fx.Must(0, a.Compact(t.Context()))
+	fx.Must(0, a.Pruner.Compact(t.Context()))
 	if tables := a.Settle().Total().TablesSize; tables > 20<<20 {
 		t.Errorf("1 MB of entries takes %d MB of tables", tables>>20)
 	}

@@ -22,12 +22,24 @@ func (visit ContentFunc) content(n *format.Content, withScratch bool) error {
 	return visit(n.Root, n.Levels)
 }
 
+// A Lister names the blocks that a ledger's states need.
+type Lister struct {
+	db      *DB
+	history *History
+	past    *Past
+}
+
+// newLister returns that of a ledger.
+func newLister(db *DB, history *History, past *Past) *Lister {
+	return &Lister{db: db, history: history, past: past}
+}
+
 // visitFiles visits the files at some checkpoints, which are in order. It leaves out the scratch files of those before scratchFrom.
-func (l *Ledger) visitFiles(checkpoints []uint64, scratchFrom uint64, pace func() error, visit ContentFunc) error {
-	return l.eachDir(func(dir format.Stamp) error {
+func (l *Lister) visitFiles(checkpoints []uint64, scratchFrom uint64, pace func() error, visit ContentFunc) error {
+	return l.db.eachDir(func(dir format.Stamp) error {
 		for left := checkpoints; len(left) > 0 && dir != registryDir; {
 			size := left[len(left)-1]
-			items, s, err := l.scanDir(dir, size)
+			items, s, err := l.db.scanDir(dir, size)
 			if err != nil {
 				return err
 			}
@@ -50,27 +62,27 @@ func (l *Ledger) visitFiles(checkpoints []uint64, scratchFrom uint64, pace func(
 
 // PresentContents visits every file in the last checkpoint. pace is called for
 // each record that it looks at.
-func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
+func (l *Lister) PresentContents(pace func() error, visit ContentFunc) error {
 	visit = l.unlessPurged(visit)
-	return l.visitFiles([]uint64{l.Saved()}, 0, pace, visit)
+	return l.visitFiles([]uint64{l.history.Saved()}, 0, pace, visit)
 }
 
 // Contents also visits those in every earlier state that is kept, and each block of cold history as if it were a file. It may not
 // run beside Prune. It fails with ErrWanted if the ledger cannot name them all.
 // Of the scratch files, it visits those of the states from the last checkpoint at or before scratchFrom on.
-func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFunc) error {
+func (l *Lister) Contents(scratchFrom uint64, pace func() error, visit ContentFunc) error {
 	visit = l.unlessPurged(visit)
 	if err := l.checkNamesAllFiles(); err != nil {
 		return err
 	}
-	limits, policy := l.savedLimitsAndPolicy()
-	copies, err := l.withCopies(limits.retained(policy).Snapshots)
+	limits, policy := l.history.savedLimitsAndPolicy()
+	copies, err := l.past.withCopies(limits.retained(policy).Snapshots)
 	if err != nil {
 		return err
 	}
-	kept, err := l.keptRanges(sortedTogether(copies, limits.basesBefore(limits.servedWarmFrom(), policy)))
+	kept, err := l.db.keptRanges(sortedTogether(copies, limits.basesBefore(limits.servedWarmFrom(), policy)))
 	if err == nil {
-		err = l.coldContents(&limits, policy, copies, l.blocks(), scratchFrom, pace, visit)
+		err = l.coldContents(&limits, policy, copies, l.db.blocks(), scratchFrom, pace, visit)
 	}
 	if err != nil {
 		return err
@@ -79,17 +91,17 @@ func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFu
 	for _, s := range kept {
 		checkpoints = append(checkpoints, s.checkpoint)
 	}
-	if scratchFrom <= kept.floor() || !l.Tip().State.Policy.HadScratch() {
+	if scratchFrom <= kept.floor() || !l.history.Tip().State.Policy.HadScratch() {
 		scratchFrom = kept.floor()
 	} else {
-		scratchFrom, _, err = l.vectorBefore(scratchFrom)
+		scratchFrom, _, err = l.db.vectorBefore(scratchFrom)
 		if err != nil {
 			return err
 		}
 		checkpoints = append(checkpoints, scratchFrom)
 	}
 	// The epochs name its files too, but Open has checked this state against its hashes, and has not checked them.
-	checkpoints = append(checkpoints, l.Saved())
+	checkpoints = append(checkpoints, l.history.Saved())
 	if err := l.visitFiles(checkpoints, scratchFrom, pace, visit); err != nil {
 		return err
 	}
@@ -98,9 +110,9 @@ func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFu
 }
 
 // checkNamesAllFiles fails while a retained state may have a file that no record here names.
-func (l *Ledger) checkNamesAllFiles() error {
-	if lack := l.Lack(); lack.NeedsOthers() {
-		return fmt.Errorf("%w: %v", l.errWanted(), lack)
+func (l *Lister) checkNamesAllFiles() error {
+	if lack := l.history.Lack(); lack.NeedsOthers() {
+		return fmt.Errorf("%w: %v", l.db.errWanted(), lack)
 	}
 	return nil
 }
@@ -110,33 +122,33 @@ func (l *Ledger) checkNamesAllFiles() error {
 // node's checkpoints to such a state, and that other nodes may have freed. It may not
 // run beside Prune. If a part of that history is wanted, it visits the rest, and then fails with ErrWanted.
 // Scratch files count only from the last checkpoint on.
-func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
-	return l.ServedContentsThrough(l.blocks(), pace, visit)
+func (l *Lister) ServedContents(pace func() error, visit ContentFunc) error {
+	return l.ServedContentsThrough(l.db.blocks(), pace, visit)
 }
 
 // ServedContentsThrough is ServedContents for a caller that has its own way to read blocks.
-func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit ContentFunc) error {
+func (l *Lister) ServedContentsThrough(get BlockFunc, pace func() error, visit ContentFunc) error {
 	visit = l.unlessPurged(visit)
-	saved := l.Saved()
-	if l.Tip().State.Policy.HadScratch() {
+	saved := l.history.Saved()
+	if l.history.Tip().State.Policy.HadScratch() {
 		if err := l.visitFiles([]uint64{saved}, 0, pace, visit); err != nil {
 			return err
 		}
 	}
 	incomplete := l.checkNamesAllFiles()
-	limits := l.Limits()
+	limits := l.history.Limits()
 	if limits.chain.End() > saved {
-		limits.chain = l.savedBounds().chain
+		limits.chain = l.history.savedBounds().chain
 	}
-	policy := l.Tip().State.Policy
+	policy := l.history.Tip().State.Policy
 	horizon := limits.servedWarmFrom()
-	copies, err := l.withCopies(limits.retained(policy).Snapshots)
+	copies, err := l.past.withCopies(limits.retained(policy).Snapshots)
 	if err != nil {
 		return err
 	}
 	sizes := sortedTogether(copies, limits.basesBefore(horizon, policy))
 	if incomplete != nil { // the files of a lost epoch are in the states after it
-		for _, s := range l.Lack().Unreplayed {
+		for _, s := range l.history.Lack().Unreplayed {
 			sizes = append(sizes, s.To)
 		}
 	}
@@ -147,7 +159,7 @@ func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit C
 	}
 	seen := map[format.Hash]bool{}
 	for _, size := range sizes {
-		v, err := l.viewFromDisk(size, pace)
+		v, err := l.past.viewFromDisk(size, pace)
 		if errors.Is(err, ErrWanted) {
 			incomplete = cmp.Or(incomplete, err)
 			continue
@@ -163,19 +175,19 @@ func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit C
 }
 
 // viewFromDisk is View for a long walk. It does not rest on the tree in memory, which moves on, and is not cached.
-func (l *Ledger) viewFromDisk(size uint64, pace func() error) (*View, error) {
-	start := l.checkpointBefore
-	if _, isCold := l.coldAt(size); isCold {
-		start = l.coldStart
+func (past *Past) viewFromDisk(size uint64, pace func() error) (*View, error) {
+	start := past.checkpointBefore
+	if _, isCold := past.coldAt(size); isCold {
+		start = past.coldStart
 	}
 	v, err := start(size)
 	if err != nil {
 		return nil, err
 	}
 	for v.Header.Number+1 < size {
-		e, err := l.Epoch(v.Header.Number + 1)
+		e, err := past.Epoch(v.Header.Number + 1)
 		if err == nil {
-			v, err = l.step(v, e)
+			v, err = past.step(v, e)
 		}
 		if err = cmp.Or(err, pace()); err != nil {
 			return nil, err
@@ -204,8 +216,8 @@ func filesBelow(dir *merkle.Node, seen map[format.Hash]bool, pace func() error, 
 }
 
 // written visits what was saved in the wanted epochs, each known by the size at which it ends.
-func (l *Ledger) written(wanted func(size uint64) bool, scratchFrom uint64, pace func() error, visit ContentFunc) error {
-	return scan(l.db, key(keyCounted), func(k, value []byte) error {
+func (l *Lister) written(wanted func(size uint64) bool, scratchFrom uint64, pace func() error, visit ContentFunc) error {
+	return scan(l.db.Pebble, key(keyCounted), func(k, value []byte) error {
 		var counted []format.Counted
 		size := lastNumber(k) + 1
 		if !wanted(size) {

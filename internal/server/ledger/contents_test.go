@@ -21,10 +21,10 @@ func TestTheServedContentsAreTheFilesOfTheServedStates(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		was := map[uint64]map[format.Hash]bool{}
 		for range 200 {
-			served := a.Horizon() + r.Uint64N(a.Size()-a.Horizon()+1)
+			served := a.History.Horizon() + r.Uint64N(a.Size()-a.History.Horizon()+1)
 			switch n := r.IntN(30); {
 			case n < 3:
-				fixture.Must(0, a.Checkpoint(unpaced))
+				fixture.Must(0, a.Saver.Checkpoint(unpaced))
 			case n < 5:
 				a.snapshot(uint32(r.IntN(min(len(a.client.Policy.Snapshots)+1, 3))), uint64(r.IntN(2))*served)
 			case n < 7:
@@ -43,12 +43,12 @@ func TestTheServedContentsAreTheFilesOfTheServedStates(t *testing.T) {
 func (a *aging) checkServed(was map[uint64]map[format.Hash]bool) {
 	want := map[format.Hash]bool{}
 	for size, files := range was {
-		if size >= a.Horizon() || a.client.Policy.IsSnapshot(size) {
+		if size >= a.History.Horizon() || a.client.Policy.IsSnapshot(size) {
 			maps.Copy(want, files)
 		}
 	}
 	got := map[format.Hash]bool{}
-	fixture.Must(0, a.ServedContents(unpaced, func(h format.Hash, _ uint8) error {
+	fixture.Must(0, a.Lister.ServedContents(unpaced, func(h format.Hash, _ uint8) error {
 		got[h] = true
 		return nil
 	}))

@@ -65,7 +65,7 @@ func (m *Limits) retained(p *state.Policy) cold.Retained {
 }
 
 // Chain returns the cold history as of the tip.
-func (l *Ledger) Chain() cold.Chain { return l.Limits().chain }
+func (hist *History) Chain() cold.Chain { return hist.Limits().chain }
 
 // The keys of a run's Epochs table are one of these letters and a number.
 const (
@@ -107,6 +107,18 @@ const (
 	tallyEveryBytes = 2 << 20
 )
 
+// A Cooler makes the blocks of a ledger's cold history.
+type Cooler struct {
+	db      *DB
+	history *History
+	past    *Past
+}
+
+// newCooler returns that of a ledger.
+func newCooler(db *DB, history *History, past *Past) *Cooler {
+	return &Cooler{db: db, history: history, past: past}
+}
+
 // A runDraft is the epochs of a run that has yet to be stored.
 type runDraft struct {
 	Span
@@ -118,19 +130,19 @@ type runDraft struct {
 
 // MakeRun stores the oldest warm history, up to a checkpoint of at most a size. It returns nil, and stores
 // nothing, if those epochs have fewer than least bytes. The caller makes sure of the blocks, and proposes the result.
-func (l *Ledger) MakeRun(by uint64, least int, out cold.Sink) (*Cooling, error) {
-	g := &Cooling{Checked: l.Tip().Size()}
-	limits := l.Limits()
-	d, err := l.draftRun(Span{limits.warmFrom(), min(by, l.Saved(), g.Checked)})
+func (co *Cooler) MakeRun(by uint64, least int, out cold.Sink) (*Cooling, error) {
+	g := &Cooling{Checked: co.history.Tip().Size()}
+	limits := co.history.Limits()
+	d, err := co.draftRun(Span{limits.warmFrom(), min(by, co.history.Saved(), g.Checked)})
 	if err != nil || len(d.logs) == 0 || d.bytes < least && !d.isFinal {
 		return nil, err
 	}
 	g.Link.Stretch = cold.Stretch{From: d.From, To: d.To}
-	header, err := l.readHeader(d.From - 1)
+	header, err := co.db.readHeader(d.From - 1)
 	if err != nil {
 		return nil, err
 	}
-	tally, err := l.tallyAt(d.From)
+	tally, err := co.past.tallyAt(d.From)
 	if err != nil || !header.HasTally(tally) {
 		return nil, cmp.Or(err, fmt.Errorf("the tally at epoch %d does not match its header", d.From))
 	}
@@ -144,33 +156,33 @@ func (l *Ledger) MakeRun(by uint64, least int, out cold.Sink) (*Cooling, error) 
 	if g.Link.Epochs, err = table.Close(); err != nil {
 		return nil, err
 	}
-	return g, cmp.Or(l.storeUndo(d, &g.Link, out), l.Err())
+	return g, cmp.Or(co.storeUndo(d, &g.Link, out), co.db.Err())
 }
 
-func (l *Ledger) draftRun(within Span) (*runDraft, error) {
-	unreplayed := l.whatIsWanted().unreplayed
+func (co *Cooler) draftRun(within Span) (*runDraft, error) {
+	unreplayed := co.db.whatIsWanted().unreplayed
 	if s, _ := unreplayed.from(within.From); s.From == within.From {
-		return l.draftBridge(s)
+		return co.draftBridge(s)
 	}
 	d := &runDraft{Span: Span{within.From, within.From}}
 	for lastTally := 0; d.To < within.To && d.bytes < coldRunBytes && !d.isFinal; {
-		if next, err := l.checkpointFrom(d.To + 1); err != nil || next > within.To {
+		if next, err := co.db.checkpointFrom(d.To + 1); err != nil || next > within.To {
 			return d, err
 		}
-		log, err := l.undoAround(d.To)
+		log, err := co.past.undoAround(d.To)
 		if err != nil {
 			return nil, err
 		}
-		d.logs = append(d.logs, l.storedUndo(log, cold.Keys{}))
+		d.logs = append(d.logs, co.past.storedUndo(log, cold.Keys{}))
 		d.isFinal = len(d.logs) == coldRunCheckpoints || unreplayed.has(log.To)
 		if d.bytes-lastTally >= tallyEveryBytes {
 			var tally format.Tally
-			err = l.getIfAny(key(keyTally, d.To), &tally)
+			err = co.db.getIfAny(key(keyTally, d.To), &tally)
 			d.tallies = append(d.tallies, cold.Record{Key: key(coldTally, ^d.To), Value: codec.Encode(&tally)})
 			lastTally = d.bytes
 		}
 		for err == nil && d.To < log.To {
-			err = l.addEpoch(d)
+			err = co.addEpoch(d)
 		}
 		if err != nil {
 			return nil, err
@@ -180,13 +192,13 @@ func (l *Ledger) draftRun(within Span) (*runDraft, error) {
 }
 
 // addEpoch checks the next one against the history's hashes, since this copy will take the place of all others.
-func (l *Ledger) addEpoch(d *runDraft) error {
-	e, err := l.readEpoch(d.To)
+func (co *Cooler) addEpoch(d *runDraft) error {
+	e, err := co.db.readEpoch(d.To)
 	if err != nil {
 		return err
 	}
-	if !l.isTrue(e, d.To) {
-		return l.fail(fmt.Errorf("stored epoch %d does not match its hash", d.To))
+	if !co.history.isTrue(e, d.To) {
+		return co.db.fail(fmt.Errorf("stored epoch %d does not match its hash", d.To))
 	}
 	value := codec.Encode((*storedEpoch)(e))
 	d.epochs = append(d.epochs, cold.Record{Key: key(coldEpoch, d.To), Value: value})
@@ -196,16 +208,16 @@ func (l *Ledger) addEpoch(d *runDraft) error {
 }
 
 // isTrue reports whether an epoch is the one that the history has at a number.
-func (l *Ledger) isTrue(e *Epoch, number uint64) bool {
-	return l.isTrueHeader(&e.Header, number) && e.List.Root() == e.Header.Counted && e.Pins.Hash() == e.Header.Releases
+func (hist *History) isTrue(e *Epoch, number uint64) bool {
+	return hist.isTrueHeader(&e.Header, number) && e.List.Root() == e.Header.Counted && e.Pins.Hash() == e.Header.Releases
 }
 
-func (l *Ledger) isTrueHeader(h *format.Header, number uint64) bool {
-	return h.Leaf() == l.ConsistencyPath(number, number+1)[0]
+func (hist *History) isTrueHeader(h *format.Header, number uint64) bool {
+	return h.Leaf() == hist.ConsistencyPath(number, number+1)[0]
 }
 
 // storeUndo writes a run's other tables.
-func (l *Ledger) storeUndo(d *runDraft, link *cold.Link, out cold.Sink) error {
+func (co *Cooler) storeUndo(d *runDraft, link *cold.Link, out cold.Sink) error {
 	changes, files := out.NewSplitter(), out.NewTable()
 	var dropped droppedFiles
 	var records uint64
@@ -243,9 +255,9 @@ func (l *Ledger) storeUndo(d *runDraft, link *cold.Link, out cold.Sink) error {
 }
 
 // MakeMerged is like MakeRun, for the link that takes the place of a mergeable row.
-func (l *Ledger) MakeMerged(row cold.Chain, out cold.Sink) (*Cooling, error) {
-	tip := l.Tip()
-	limits := l.Limits()
-	link, err := unpacking(l.blocks()).Merge(row, limits.retained(l.Tip().State.Policy), out)
+func (co *Cooler) MakeMerged(row cold.Chain, out cold.Sink) (*Cooling, error) {
+	tip := co.history.Tip()
+	limits := co.history.Limits()
+	link, err := unpacking(co.db.blocks()).Merge(row, limits.retained(co.history.Tip().State.Policy), out)
 	return &Cooling{tip.Size(), link}, err
 }

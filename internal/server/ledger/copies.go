@@ -14,7 +14,7 @@ import (
 // latest shows a client that another copy of its device has moved on.
 func (b *replyBuilder) latest() error {
 	b.wantVector = true
-	v, err := b.View(b.size())
+	v, err := b.past.View(b.size())
 	if err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func (b *replyBuilder) latest() error {
 	if w.Err() != nil {
 		return w.Err()
 	}
-	e, i, err := b.Find(b.old.Device, counter)
+	e, i, err := b.past.Find(b.old.Device, counter)
 	if errors.Is(err, ErrLost) && b.old.TakesBareCounter {
 		b.Latest = &format.Structure{Device: b.old.Device, Op: format.OpSeal}
 		b.Latest.Counter = counter
@@ -53,17 +53,17 @@ func (b *replyBuilder) displaced(counter uint32, e *Epoch, i int) error {
 // last structure. If it is older than the client's view, it proves that the
 // client's structure came too late. Otherwise nobody can tell any more.
 func (b *replyBuilder) pruned(counter uint32) error {
-	if b.size() < b.Chain().End() { // that structure is the last of the cold ones, so the client must first get beyond those
+	if b.size() < b.history.Chain().End() { // that structure is the last of the cold ones, so the client must first get beyond those
 		return nil
 	}
-	kept, err := b.firstUnconfirmed(b.old.Device, counter)
+	kept, err := b.db.firstUnconfirmed(b.old.Device, counter)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return b.latest()
 	}
 	if err != nil {
 		return err
 	}
-	e, i, err := b.Find(b.old.Device, kept)
+	e, i, err := b.past.Find(b.old.Device, kept)
 	if err != nil {
 		return err
 	}
@@ -72,8 +72,8 @@ func (b *replyBuilder) pruned(counter uint32) error {
 
 // firstUnconfirmed returns the lowest of a device's counters, from a given one on, whose
 // epoch has been kept although it has expired.
-func (l *Ledger) firstUnconfirmed(d format.DeviceID, from uint32) (uint32, error) {
-	it, err := l.db.NewIter(prefixed(key(keyUnconfirmed)))
+func (db *DB) firstUnconfirmed(d format.DeviceID, from uint32) (uint32, error) {
+	it, err := db.Pebble.NewIter(prefixed(key(keyUnconfirmed)))
 	if err != nil {
 		return 0, err
 	}

@@ -110,11 +110,11 @@ func TestOneUserHasALimitedPartOfAnEntry(t *testing.T) {
 		s.writer.SignCounted(fx.Update(team.Policy, costly...)),
 		s.writer.SignCounted(fx.Update(team.Policy, costly...)),
 		other.SignCounted(fx.Update(team.Policy, fx.Write("f", 1))))
-	vector := s.Tip().State.Vector
+	vector := s.History.Tip().State.Vector
 	if waiting := s.writer.NextCounter() - 1 - vector.At(s.writer.Device.Slot()); waiting != 1 || vector.At(other.Device.Slot()) != 1 {
 		t.Errorf("%d updates were left for later, and the vector is %v", waiting, vector)
 	}
-	if took := s.Tip().Took; took <= 0 {
+	if took := s.History.Tip().Took; took <= 0 {
 		t.Errorf("the entry took %v", took)
 	}
 }
@@ -156,12 +156,13 @@ func TestRefusedUpdatesDoNotMakeCatchingUpQuadratic(t *testing.T) {
 	s.checkpoint()
 	s.Restart()
 	steps := 0
-	s.Pace = func() error {
+	paced := s.Archive()
+	paced.Pace = func() error {
 		steps++
 		return nil
 	}
 	for number := uint64(1); number <= epochs; number++ {
-		fx.Must(s.Epochs(number, number+1))
+		fx.Must(paced.Epochs(number, number+1))
 	}
 	if steps > 2*epochs {
 		t.Errorf("%d epochs took %d steps", epochs, steps)
@@ -263,7 +264,7 @@ func FuzzCostBoundsTheWitness(f *testing.F) {
 				t.Fatalf("a structure of %d bytes counts as %d", size, state.StructureSize(&op.Structure))
 			}
 			s.checkCost(func(st *state.State, w *merkle.Walk) {
-				fx.Must(st.Begin(w, &s.Tip().Header, func() format.Head { return s.Head(s.Size()) }).Apply(&op.Structure, op.Hash, false))
+				fx.Must(st.Begin(w, &s.History.Tip().Header, func() format.Head { return s.History.Head(s.Size()) }).Apply(&op.Structure, op.Hash, false))
 			})
 			s.OrderOps(op)
 			s.catchUp(s.writer)
@@ -276,7 +277,7 @@ func FuzzCostBoundsTheWitness(f *testing.F) {
 // checkCost does some work on the node's state, and again on the witness of that.
 func (s *story) checkCost(work func(*state.State, *merkle.Walk)) {
 	s.t.Helper()
-	v := fx.Must(s.View(s.Size()))
+	v := fx.Must(s.Past.View(s.Size()))
 	var node, client merkle.Walk
 	node.Record()
 	defer node.Release()
@@ -298,12 +299,12 @@ func TestWitnessIsTheSameFromMemoryAndFromDisk(t *testing.T) {
 	var want []string
 	for i := range 60 {
 		s.save(fx.Write(fmt.Sprint(i), 1), fx.Write(fmt.Sprint("x", i), 1), fx.Move(fmt.Sprint("x", i), fmt.Sprint(i/2)))
-		want = append(want, string(codec.Encode(fx.Must(s.Replay(s.Size()-1)))))
+		want = append(want, string(codec.Encode(fx.Must(s.Past.Replay(s.Size()-1)))))
 		s.checkpoint()
 	}
 	s.Restart()
 	for i := len(want); i > 0; i-- {
-		if string(codec.Encode(fx.Must(s.Replay(uint64(i))))) != want[i-1] {
+		if string(codec.Encode(fx.Must(s.Past.Replay(uint64(i))))) != want[i-1] {
 			t.Fatalf("epoch %d has two witnesses", i)
 		}
 	}
@@ -319,10 +320,10 @@ func TestAnEpochKnowsAboutHowLargeItsReplayIs(t *testing.T) {
 	for name, shape := range map[string]abuse.Shape{"large entries": large, "one long path, many times": long} {
 		s := newStory(t)
 		s.results(s.build(shape))
-		replay := fx.Must(s.Replay(s.Tip().Header.Number))
+		replay := fx.Must(s.Past.Replay(s.History.Tip().Header.Number))
 		actual := len(replay.Files) + len(replay.Registry) + state.StructureSize(&replay.Counted[0].Structure)
 		// A branch with an empty side is counted like any other, and is several times smaller.
-		if got := s.Tip().Bytes[0]; got < actual*3/4 || got > 6*actual {
+		if got := s.History.Tip().Bytes[0]; got < actual*3/4 || got > 6*actual {
 			t.Errorf("%s: a replay of %d bytes is put at %d", name, actual, got)
 		}
 	}

@@ -26,10 +26,10 @@ func (a *aging) removeManyFiles() {
 		}
 		a.save(fixture.Update(a.client.Policy, changes...), 0)
 	}
-	fixture.Must(0, a.Checkpoint(unpaced))
+	fixture.Must(0, a.Saver.Checkpoint(unpaced))
 	a.Restart()
 	a.save(fixture.Update(a.client.Policy, fixture.Do(format.RemoveTree, "d")), 0)
-	fixture.Must(0, a.Checkpoint(unpaced))
+	fixture.Must(0, a.Saver.Checkpoint(unpaced))
 }
 
 // A flip is the place of a bad bit in the largest table of a kind of key.
@@ -83,13 +83,13 @@ const sharedKinds = "aeghrt"
 // wantWhole checks that a ledger has every record of the history of an undamaged one, and shows the same states.
 func (a *aging) wantWhole(got, want *ledger.Ledger) {
 	a.t.Helper()
-	if got.Wants() || !maps.Equal(got.StoredRecords(sharedKinds), want.StoredRecords(sharedKinds)) {
-		a.t.Fatalf("the history differs, and it lacks %q", got.Lack())
+	if got.Store.Wants() || !maps.Equal(got.StoredRecords(sharedKinds), want.StoredRecords(sharedKinds)) {
+		a.t.Fatalf("the history differs, and it lacks %q", got.History.Lack())
 	}
-	if got.Durable() != want.Durable() || got.Snapshot(io.Discard) != nil || !maps.Equal(served(got), served(want)) {
-		a.t.Fatalf("it is at entry %d of %d, with %d files of %d", got.Durable(), want.Durable(), len(served(got)), len(served(want)))
+	if got.History.Durable() != want.History.Durable() || got.Store.Snapshot(io.Discard) != nil || !maps.Equal(served(got), served(want)) {
+		a.t.Fatalf("it is at entry %d of %d, with %d files of %d", got.History.Durable(), want.History.Durable(), len(served(got)), len(served(want)))
 	}
-	for size := uint64(1); size <= want.Tip().Size(); size += 40 {
+	for size := uint64(1); size <= want.History.Tip().Size(); size += 40 {
 		if !maps.Equal(a.filesIn(got, size), a.filesIn(want, size)) {
 			a.t.Fatalf("the files at size %d differ", size)
 		}
@@ -97,12 +97,12 @@ func (a *aging) wantWhole(got, want *ledger.Ledger) {
 }
 
 func (a *aging) filesIn(l *ledger.Ledger, size uint64) map[format.Hash]bool {
-	return (&aging{Server: &fixture.Server{Archive: ledger.Archive{Ledger: l}}, t: a.t}).files(size)
+	return (&aging{Server: &fixture.Server{Ledger: l}, t: a.t}).files(size)
 }
 
 func served(l *ledger.Ledger) map[format.Hash]bool {
 	files := map[format.Hash]bool{}
-	fixture.Must(0, l.ServedContents(unpaced, func(h format.Hash, _ uint8) error {
+	fixture.Must(0, l.Lister.ServedContents(unpaced, func(h format.Hash, _ uint8) error {
 		files[h] = true
 		return nil
 	}))
@@ -116,7 +116,7 @@ func TestTheSuccessorOfADamagedLedgerIsTheOneFromBeforeTheDamage(t *testing.T) {
 	a.removeManyFiles()
 	behind := a.Fork(a.Size() - 1)
 	defer func() { behind.Close() }()
-	fixture.Must(0, behind.Checkpoint(unpaced))
+	fixture.Must(0, behind.Saver.Checkpoint(unpaced))
 	for _, test := range []struct{ own, helpers flip }{
 		{flip{'e', 10}, flip{'e', 70}},
 		{flip{'r', 85}, flip{'r', 5}},
@@ -182,8 +182,8 @@ func TestAPresentStateThatNobodyCanReadIsMadeAgainFromTheHorizon(t *testing.T) {
 		a.makeManyFiles("a")
 		a.prune()
 		l := a.successor(a.damaged(a.Server, flip{'l', 50}))
-		if l.Partial() || l.Durable() != a.Durable() || !l.Lack().IsZero() || !maps.Equal(served(l), served(a.Ledger)) {
-			t.Errorf("it is at entry %d of %d, and lacks %q", l.Durable(), a.Durable(), l.Lack())
+		if l.History.Partial() || l.History.Durable() != a.History.Durable() || !l.History.Lack().IsZero() || !maps.Equal(served(l), served(a.Ledger)) {
+			t.Errorf("it is at entry %d of %d, and lacks %q", l.History.Durable(), a.History.Durable(), l.History.Lack())
 		}
 	}
 }
@@ -194,25 +194,25 @@ func TestNothingComesFromALedgerThatLacksTheRecords(t *testing.T) {
 	a.removeManyFiles()
 	damaged := a.damaged(a.Server, flip{'e', 10})
 	l := a.successor(damaged)
-	lost := l.Lack().Epochs
+	lost := l.History.Lack().Epochs
 	shorter := a.Fork(lost[0].From)
 	forked := a.Fork(lost[0].From)
 	for forked.Size() < a.Size() {
 		forked.Order(nil)
 	}
 	pruned := a.Fork(a.Size())
-	fixture.Must(0, pruned.Checkpoint(unpaced))
+	fixture.Must(0, pruned.Saver.Checkpoint(unpaced))
 	pruned.Limit(ledger.Limits{Horizon: pruned.Size()})
 	helpers := map[string]giver{"equally damaged": a.damaged(a.Server, flip{'e', 10})}
 	for name, s := range map[string]*fixture.Server{"shorter": shorter, "forked": forked, "pruned": pruned} {
 		defer s.Close()
-		fixture.Must(0, s.Checkpoint(unpaced))
-		fixture.Must(s.Prune(unpaced))
+		fixture.Must(0, s.Saver.Checkpoint(unpaced))
+		fixture.Must(s.Pruner.Prune(unpaced))
 		helpers[name] = s.Ledger
 	}
 	for name, helper := range helpers {
-		if backfill(l, helper); !slices.Equal(l.Lack().Epochs, lost) {
-			t.Errorf("with a ledger that is %s, it lacks %v of %v", name, l.Lack().Epochs, lost)
+		if backfill(l, helper); !slices.Equal(l.History.Lack().Epochs, lost) {
+			t.Errorf("with a ledger that is %s, it lacks %v of %v", name, l.History.Lack().Epochs, lost)
 		}
 	}
 }
@@ -222,14 +222,14 @@ func TestALedgerIsMadeThoughAllHaveLostTheSameEpochs(t *testing.T) {
 	t.Parallel()
 	a := newAging(t)
 	a.makeManyFiles("first") // which gets a checkpoint of its own, for the history to go on from
-	fixture.Must(0, a.Checkpoint(unpaced))
+	fixture.Must(0, a.Saver.Checkpoint(unpaced))
 	resumes := a.Size()
 	a.removeManyFiles()
 	a.Restart()
 	a.CompactAll()
 	one, other := a.damaged(a.Server, flip{'e', 5}), a.damaged(a.Server, flip{'e', 5})
 	l := a.successor(one, other)
-	lack := l.Lack()
+	lack := l.History.Lack()
 	if len(lack.Epochs) != 1 || lack.Epochs[0].To-lack.Epochs[0].From > 2 || !slices.Equal(lack.Unreplayed, ledger.Spans{{From: lack.Epochs[0].From, To: resumes}}) {
 		t.Fatalf("one bad block has cost %v", lack)
 	}
@@ -241,13 +241,13 @@ func TestALedgerIsMadeThoughAllHaveLostTheSameEpochs(t *testing.T) {
 	}
 	named := map[format.Hash]bool{}
 	name := func(h format.Hash, _ uint8) error { named[h] = true; return nil }
-	_, replayErr := l.Replay(lost)
-	_, viewErr := l.View(lost + 1)
-	_, _, findErr := l.Find(a.client.Device, fixture.Must(a.Epoch(lost)).Counted[0].Structure.Counter)
-	_, traceErr := ledger.Archive{Ledger: l}.Trace(a.Size(), a.Size(), fixture.Path("first/absent"))
+	_, replayErr := l.Past.Replay(lost)
+	_, viewErr := l.Past.View(lost + 1)
+	_, _, findErr := l.Past.Find(a.client.Device, fixture.Must(a.Past.Epoch(lost)).Counted[0].Structure.Counter)
+	_, traceErr := ledger.Archive{Past: l.Past}.Trace(a.Size(), a.Size(), fixture.Path("first/absent"))
 	for what, err := range map[string]error{
 		"a replay": replayErr, "a state": viewErr, "a structure": findErr, "a trace": traceErr,
-		"a sweep": l.Contents(0, unpaced, name), "a backup": l.ServedContents(unpaced, name),
+		"a sweep": l.Lister.Contents(0, unpaced, name), "a backup": l.Lister.ServedContents(unpaced, name),
 	} {
 		if !errors.Is(err, ledger.ErrLost) {
 			t.Errorf("%s got %v", what, err)
@@ -272,8 +272,8 @@ func TestLostEpochsHoldNothingUpOnceTheyHaveExpired(t *testing.T) {
 	a.limit(ledger.Limits{Horizon: a.Size()})
 	a.prune()
 	backfill(a.Ledger)
-	if a.Wants() || len(a.live()) != 1 {
-		t.Errorf("it lacks %q", a.Lack())
+	if a.Store.Wants() || len(a.live()) != 1 {
+		t.Errorf("it lacks %q", a.History.Lack())
 	}
 }
 
@@ -297,7 +297,7 @@ func TestAnOldStateIsPutTogetherFromDamagedLedgers(t *testing.T) {
 	early, late := a.damaged(a.Server, flip{'l', 25}), a.damaged(a.Server, flip{'l', 75})
 	a.goOnWith(fixture.Must(early.Target()), early)
 	backfill(a.Ledger, early, early)
-	if _, err := a.View(size); !errors.Is(err, ledger.ErrWanted) || !slices.Equal(a.Lack().Bases, []uint64{size}) {
+	if _, err := a.Past.View(size); !errors.Is(err, ledger.ErrWanted) || !slices.Equal(a.History.Lack().Bases, []uint64{size}) {
 		t.Errorf("a state was made without a directory that no ledger has: %v", err)
 	}
 	backfill(a.Ledger, early, late)

@@ -18,50 +18,50 @@ const detachedTable = "detached"
 
 // detach makes what a directory holds at a checkpoint independent of the layers below that. No state changes
 // by that, so it is written at once, all or nothing. The next sync covers it.
-func (l *Ledger) detach(dir format.Stamp, checkpoint uint64) error {
+func (db *DB) detach(dir format.Stamp, checkpoint uint64) error {
 	whole := layer{dir, checkpoint, true}
-	_, closer, err := l.db.Get(whole.key(0))
+	_, closer, err := db.Pebble.Get(whole.key(0))
 	if err == nil {
 		return closer.Close()
 	}
 	if !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
-	items, found, err := l.scanDir(dir, checkpoint)
+	items, found, err := db.scanDir(dir, checkpoint)
 	if err != nil {
 		return err
 	}
 	if found.isLarge {
-		return l.ingestLayer(whole, items)
+		return db.ingestLayer(whole, items)
 	}
-	b := l.newBatch()
+	b := db.newBatch()
 	defer b.Close()
-	if err := cmp.Or(l.deleteLayer(b, dir, checkpoint), b.putLayer(whole, items)); err != nil {
+	if err := cmp.Or(db.deleteLayer(b, dir, checkpoint), b.putLayer(whole, items)); err != nil {
 		return err
 	}
 	return b.Commit(pebble.NoSync)
 }
 
 // ingestLayer puts a full layer in place of its checkpoint's changes, by way of a file. A batch would lie in memory.
-func (l *Ledger) ingestLayer(whole layer, items dirScan) error {
-	disk := l.options.disk()
-	path := disk.PathJoin(l.options.Dir, detachedTable)
+func (db *DB) ingestLayer(whole layer, items dirScan) error {
+	disk := db.options.disk()
+	path := disk.PathJoin(db.options.Dir, detachedTable)
 	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer disk.Remove(path)
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: pebbleFormat.MinTableFormat()})
-	if err := cmp.Or(l.writeLayer(table, whole, items), table.Close()); err != nil {
+	if err := cmp.Or(db.writeLayer(table, whole, items), table.Close()); err != nil {
 		return err
 	}
-	return l.db.Ingest(context.Background(), []string{path})
+	return db.Pebble.Ingest(context.Background(), []string{path})
 }
 
 // writeLayer keeps the order of the keys, in which the pages of the changes and of the full layer alternate.
-func (l *Ledger) writeLayer(table *sstable.Writer, whole layer, items dirScan) error {
+func (db *DB) writeLayer(table *sstable.Writer, whole layer, items dirScan) error {
 	var pages, changedPages uint32
-	err := scan(l.db, layersFrom(whole.dir, whole.size), func(_, _ []byte) error { changedPages++; return nil })
+	err := scan(db.Pebble, layersFrom(whole.dir, whole.size), func(_, _ []byte) error { changedPages++; return nil })
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func scanOf(items []dirItem) dirScan {
 }
 
 // rangeBytes is how much of a directory's layers is in memory at once.
-func (l *Ledger) rangeBytes() int { return cmp.Or(l.options.rangeBytes, heap.Buffer(256<<20, 8<<20)) }
+func (db *DB) rangeBytes() int { return cmp.Or(db.options.rangeBytes, heap.Buffer(256<<20, 8<<20)) }
 
 // A scannedDir that is large lists no items, and has its usage only after a whole scan.
 type scannedDir struct {
@@ -42,13 +42,13 @@ type scannedDir struct {
 func (d *scannedDir) isEmpty() bool { return !d.isLarge && len(d.items) == 0 }
 
 // scanDir is readDirUpTo for a directory of any size. A scan fails if the layers have been pruned meanwhile.
-func (l *Ledger) scanDir(dir format.Stamp, size uint64) (dirScan, *scannedDir, error) {
-	small, err := l.readDirUpTo(dir, size, l.rangeBytes())
+func (db *DB) scanDir(dir format.Stamp, size uint64) (dirScan, *scannedDir, error) {
+	small, err := db.readDirUpTo(dir, size, db.rangeBytes())
 	if err != errHugeDir {
 		return scanOf(small.items), &scannedDir{listing: small}, err
 	}
-	r := &rangeScanner{Ledger: l, whole: scannedDir{isLarge: true}}
-	err = l.eachPage(dir, size, r.notePage)
+	r := &rangeScanner{db: db, whole: scannedDir{isLarge: true}}
+	err = db.eachPage(dir, size, r.notePage)
 	return func(visit func(dirItem) error) error {
 		r.whole.dirUsage = dirUsage{}
 		return r.scan(format.Tag{}, 0, r.bytes, visit)
@@ -58,7 +58,7 @@ func (l *Ledger) scanDir(dir format.Stamp, size uint64) (dirScan, *scannedDir, e
 var errLayerGone = errors.New("a directory's layer was removed while it was read")
 
 type rangeScanner struct {
-	*Ledger
+	db    *DB
 	pages []pageSpan // the newest layer first
 	bytes int        // in them
 	whole scannedDir
@@ -86,7 +86,7 @@ func (r *rangeScanner) notePage(y layer, k, page []byte) error {
 
 // scan visits the items whose tags begin with depth bits of a prefix. It expects about some bytes, if that is known.
 func (r *rangeScanner) scan(prefix format.Tag, depth, expected int, visit func(dirItem) error) error {
-	room := r.rangeBytes()
+	room := r.db.rangeBytes()
 	if depth == maxPassDepth {
 		room = math.MaxInt
 	}
@@ -118,7 +118,7 @@ func (r *rangeScanner) read(prefix format.Tag, depth, room int) (found []dirItem
 		if !span.meets(prefix, depth) {
 			continue
 		}
-		page, closer, err := r.db.Get(span.key)
+		page, closer, err := r.db.Pebble.Get(span.key)
 		if errors.Is(err, pebble.ErrNotFound) {
 			err = errLayerGone // nobody may take this for a record that never was there
 		}

@@ -50,7 +50,7 @@ func TestWritesThatFindNoRoomWaitForIt(t *testing.T) {
 		s.Order(nil)
 	}
 	var snapshot bytes.Buffer
-	if s.Checkpoint(nothing) != nil || s.Snapshot(&snapshot) != nil {
+	if s.Saver.Checkpoint(nothing) != nil || s.Store.Snapshot(&snapshot) != nil {
 		t.Fatal("no snapshot")
 	}
 	disk := &tightDisk{FS: vfs.NewMem()}
@@ -68,7 +68,7 @@ func TestWritesThatFindNoRoomWaitForIt(t *testing.T) {
 	}
 	l := fx.Must(ledger.Open(o, &team.Genesis))
 	defer l.Close()
-	if l.Tip().Header != s.Tip().Header {
-		t.Errorf("it has %d epochs, not %d", l.Tip().Size(), s.Size())
+	if l.History.Tip().Header != s.History.Tip().Header {
+		t.Errorf("it has %d epochs, not %d", l.History.Tip().Size(), s.Size())
 	}
 }

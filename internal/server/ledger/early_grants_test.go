@@ -20,14 +20,14 @@ func TestARenumberedLedgerHasNoGrantsOfEpochsThatItLacks(t *testing.T) {
 		signed := a.client.SignCounted(format.Structure{Op: format.OpAmend, Amendment: a.team.Amendment(a.client.Policy, 0, edits)})
 		a.Order([]ledger.Entry{{Structure: signed.Structure, Grants: grants}})
 		fx.Must(a.client.Accept(a.Answer(a.client, nil, a.Size(), nil)))
-		fx.Must(0, a.Checkpoint(unpaced))
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
 	}
 	grant(1)
 	o := a.Options
 	o.Dir = "survivor"
-	l, _, err := catchUp(o, &a.team.Genesis, fx.Must(a.Target()), from(a.Ledger))
+	l, _, err := catchUp(o, &a.team.Genesis, fx.Must(a.History.Target()), from(a.Ledger))
 	fx.Must(0, err)
-	want := fx.Must(l.Grants(0))
+	want := fx.Must(l.History.Grants(0))
 	fx.Must(0, l.Close())
 	grant(2)
 
@@ -37,10 +37,10 @@ func TestARenumberedLedgerHasNoGrantsOfEpochsThatItLacks(t *testing.T) {
 			return io.ErrUnexpectedEOF
 		}
 		isDead = r.AsksForGrants()
-		return a.Give(w, r)
+		return a.Giver.Give(w, r)
 	})
-	l, _, _ = catchUp(o, &a.team.Genesis, fx.Must(a.Target()), from(diesAfterTheGrants))
-	if len(fx.Must(l.Grants(0))) != len(want)+1 || l.Tip().Size() == a.Size() {
+	l, _, _ = catchUp(o, &a.team.Genesis, fx.Must(a.History.Target()), from(diesAfterTheGrants))
+	if len(fx.Must(l.History.Grants(0))) != len(want)+1 || l.History.Tip().Size() == a.Size() {
 		t.Fatal("the ledger has not stopped between the grants and the epochs")
 	}
 	fx.Must(0, l.Close())
@@ -48,7 +48,7 @@ func TestARenumberedLedgerHasNoGrantsOfEpochsThatItLacks(t *testing.T) {
 	fx.Must(0, ledger.Renumber(o, 1))
 	l = fx.Must(ledger.Open(o, &a.team.Genesis))
 	defer l.Close()
-	if got := fx.Must(l.Grants(0)); !slices.EqualFunc(got, want, func(g, h format.Grant) bool { return g.Key == h.Key }) {
+	if got := fx.Must(l.History.Grants(0)); !slices.EqualFunc(got, want, func(g, h format.Grant) bool { return g.Key == h.Key }) {
 		t.Errorf("it has the grants %v, and its history has %v", got, want)
 	}
 }

@@ -57,7 +57,7 @@ func (f *fetcher) fetchState(head format.Head, h *format.Header, commit func(*ba
 	if err != nil {
 		return fmt.Errorf("the state at epoch %d: %w", head.Size, err)
 	}
-	s := &stateFetcher{fetcher: f, head: head, batch: f.newBatch(), held: map[format.Stamp]bool{}}
+	s := &stateFetcher{fetcher: f, head: head, batch: f.db.newBatch(), held: map[format.Stamp]bool{}}
 	defer s.batch.Close()
 	s.batch.put(key(keyFetching), integer(&head.Size))
 	err = s.putLayers(h)
@@ -70,18 +70,18 @@ func (f *fetcher) fetchState(head format.Head, h *format.Header, commit func(*ba
 	if err == nil {
 		return nil
 	}
-	if err := f.dropUnfinishedState(keyFetching); err != nil {
-		return f.fail(err) // Open tries again, before anything is built on those layers
+	if err := f.db.dropUnfinishedState(keyFetching); err != nil {
+		return f.db.fail(err) // Open tries again, before anything is built on those layers
 	}
 	return fmt.Errorf("the state at epoch %d: %w", head.Size, err)
 }
 
 func (s *stateFetcher) putLayers(h *format.Header) (err error) {
-	s.above, err = s.checkpointFrom(s.head.Size)
+	s.above, err = s.db.checkpointFrom(s.head.Size)
 	if err != nil {
 		return err
 	}
-	if s.below, _, err = s.vectorBefore(s.head.Size); err != nil && !errors.Is(err, ErrExpired) {
+	if s.below, _, err = s.db.vectorBefore(s.head.Size); err != nil && !errors.Is(err, ErrExpired) {
 		return err
 	}
 	s.need(dirRef{id: rootDir, hash: h.Files, root: rootDir})
@@ -97,7 +97,7 @@ func (s *stateFetcher) putLayers(h *format.Header) (err error) {
 			return err
 		}
 	}
-	return s.eachDir(s.hideIfGone)
+	return s.db.eachDir(s.hideIfGone)
 }
 
 func (s *stateFetcher) need(d dirRef) {
@@ -129,10 +129,10 @@ func (s *stateFetcher) takeStored() (lacking []dirRef, err error) {
 		var subdirs []dirItem
 		var isBelow, isAbove bool
 		if !d.isHeld {
-			items, subdirs, isBelow = s.storedDir(&d, s.Err, s.head.Size)
+			items, subdirs, isBelow = storedDir(s.db, &d, s.db.Err, s.head.Size)
 		}
 		if !isBelow {
-			items, subdirs, isAbove = s.storedDir(&d, s.Err, s.above)
+			items, subdirs, isAbove = storedDir(s.db, &d, s.db.Err, s.above)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -148,7 +148,7 @@ func (s *stateFetcher) takeStored() (lacking []dirRef, err error) {
 		}
 		return nil
 	})
-	return lacking, cmp.Or(err, s.Err(), s.Pace.wait())
+	return lacking, cmp.Or(err, s.db.Err(), s.Pace.wait())
 }
 
 func (s *stateFetcher) fetchDirs(dirs []dirRef) error {
@@ -253,7 +253,7 @@ type changedDir struct {
 
 // putChanges adds that layer if it gives the right hash, and else has the whole directory asked for.
 func (s *stateFetcher) putChanges(d *changedDir) error {
-	below, whole, err := s.scanDir(d.id, s.head.Size)
+	below, whole, err := s.db.scanDir(d.id, s.head.Size)
 	if err != nil {
 		return err
 	}
@@ -319,7 +319,7 @@ func (s *stateFetcher) descend(d *dirRef, subdirs, before []dirItem) {
 
 func (s *stateFetcher) beginLayer(y layer) (w *layerWriter, err error) {
 	if s.above > 0 {
-		err = s.detach(y.dir, s.above)
+		err = s.db.detach(y.dir, s.above)
 	}
 	return &layerWriter{batch: s.batch, layer: y}, err
 }
@@ -345,7 +345,7 @@ func (s *stateFetcher) hideIfGone(dir format.Stamp) error {
 	if s.held[dir] {
 		return nil
 	}
-	_, before, err := s.scanDir(dir, s.head.Size)
+	_, before, err := s.db.scanDir(dir, s.head.Size)
 	if err != nil || before.isEmpty() {
 		return err
 	}
@@ -361,21 +361,21 @@ func (b *batch) putLayer(y layer, items dirScan) error {
 	})
 }
 
-func (l *Ledger) deleteLayer(b *batch, dir format.Stamp, size uint64) error {
+func (db *DB) deleteLayer(b *batch, dir format.Stamp, size uint64) error {
 	prefix := layersFrom(dir, size)
-	return scan(l.db, prefix, func(page, _ []byte) error { return b.Delete(slices.Concat(prefix, page), nil) })
+	return scan(db.Pebble, prefix, func(page, _ []byte) error { return b.Delete(slices.Concat(prefix, page), nil) })
 }
 
 // dropUnfinishedState removes the layers of a state that did not become a checkpoint. The
 // next checkpoint after it lists only what has changed since the one before, so they would show through.
-func (l *Ledger) dropUnfinishedState(marker byte) error {
+func (db *DB) dropUnfinishedState(marker byte) error {
 	var size uint64
-	if err := l.getIfAny(key(marker), integer(&size)); err != nil || size == 0 {
+	if err := db.getIfAny(key(marker), integer(&size)); err != nil || size == 0 {
 		return err
 	}
-	b := l.newBatch()
+	b := db.newBatch()
 	defer b.Close()
-	if err := l.eachDir(func(dir format.Stamp) error { return l.deleteLayer(b, dir, size) }); err != nil {
+	if err := db.eachDir(func(dir format.Stamp) error { return db.deleteLayer(b, dir, size) }); err != nil {
 		return err
 	}
 	b.Delete(key(marker), nil)

@@ -40,7 +40,7 @@ func (a Archive) Locate(s Sighting) (path format.Path, removedBy uint64, err err
 }
 
 func (a Archive) locate(s Sighting) (path format.Path, removedBy uint64, err error) {
-	unreplayed := a.Lack().Unreplayed
+	unreplayed := a.Past.history.Lack().Unreplayed
 	trail, size, err := a.startTrail(s)
 	for step := 0; err == nil && len(trail) > 0 && step < maxFindSteps; step++ {
 		if step >= unpacedFindSteps {
@@ -48,13 +48,13 @@ func (a Archive) locate(s Sighting) (path format.Path, removedBy uint64, err err
 				return nil, 0, err
 			}
 		}
-		tip := a.Tip()
+		tip := a.Past.history.Tip()
 		for _, path := range trail {
 			if tip.Stat(path).ID == s.ID {
 				return path, 0, nil
 			}
 		}
-		e, err := a.nextRemoval(size, trail)
+		e, err := a.Past.nextRemoval(size, trail)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -63,7 +63,7 @@ func (a Archive) locate(s Sighting) (path format.Path, removedBy uint64, err err
 			searched.To = e.Header.Number
 		}
 		if unreplayed.overlap(searched) { // the entry may have moved there
-			return nil, 0, a.errWanted()
+			return nil, 0, a.Past.db.errWanted()
 		}
 		if e == nil {
 			return nil, 0, nil
@@ -82,16 +82,16 @@ func (a Archive) locate(s Sighting) (path format.Path, removedBy uint64, err err
 // expired, that is the horizon, and the entry is taken not to have moved before.
 func (a Archive) startTrail(s Sighting) (trail state.Trail, size uint64, err error) {
 	trail = state.Trail{s.Path}
-	horizon := a.Horizon()
+	horizon := a.Past.history.Horizon()
 	if s.At == 0 {
-		number, err := a.epochOf(format.NewStamp(s.ID.Device(), s.ID.Counter(), 0))
+		number, err := a.Past.epochOf(format.NewStamp(s.ID.Device(), s.ID.Counter(), 0))
 		if errors.Is(err, pebble.ErrNotFound) || err == nil && number < horizon {
 			return trail, horizon, nil
 		}
 		if err != nil {
 			return nil, 0, err
 		}
-		e, err := a.Epoch(number)
+		e, err := a.Past.Epoch(number)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -116,9 +116,9 @@ func (a Archive) startTrail(s Sighting) (trail state.Trail, size uint64, err err
 
 // nextRemoval returns the first epoch after a size that the index has for one
 // of some paths or for their ancestors, or nil.
-func (l *Ledger) nextRemoval(size uint64, paths []format.Path) (*Epoch, error) {
-	unsaved := l.sinceCheckpoint()
-	it, err := l.db.NewIter(prefixed(key(keyRemoval)))
+func (past *Past) nextRemoval(size uint64, paths []format.Path) (*Epoch, error) {
+	unsaved := past.history.sinceCheckpoint()
+	it, err := past.db.Pebble.NewIter(prefixed(key(keyRemoval)))
 	if err != nil {
 		return nil, err
 	}
@@ -132,18 +132,18 @@ func (l *Ledger) nextRemoval(size uint64, paths []format.Path) (*Epoch, error) {
 			}
 		}
 	}
-	if err := cmp.Or(it.Close(), l.Err()); err != nil {
+	if err := cmp.Or(it.Close(), past.db.Err()); err != nil {
 		return nil, err
 	}
 	for _, path := range paths { // second, as epochs only go from warm to cold
-		inCold, err := l.nextColdRemoval(size, path)
+		inCold, err := past.nextColdRemoval(size, path)
 		if err != nil {
 			return nil, err
 		}
 		first = min(first, cmp.Or(inCold, none))
 	}
 	if first != none {
-		return l.Epoch(first)
+		return past.Epoch(first)
 	}
 	for _, e := range unsaved {
 		if e.Size() > size && removesAny(e, paths) {

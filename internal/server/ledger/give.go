@@ -14,7 +14,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
-	"forkguard.dev/forkguard/internal/core/state"
 )
 
 const (
@@ -23,41 +22,49 @@ const (
 	aliveEvery      = time.Second
 )
 
+// A Giver answers other ledgers from the disk.
+type Giver struct {
+	db         *DB
+	history    *History
+	past       *Past
+	givenViews viewCache // those that other ledgers have asked for
+	isRemains  bool      // the ledger is out of use, so it never says that it has left nothing out
+}
+
+// newGiver returns that of a ledger.
+func newGiver(db *DB, history *History, past *Past) *Giver {
+	return &Giver{db: db, history: history, past: past}
+}
+
 // A giving answers one request from what a ledger has on disk. It goes on past whatever it cannot read.
 // Only a failure to write the answer is an error.
 type giving struct {
-	*Ledger         // see diskOnly
-	of      *Ledger // the ledger itself
-	size    uint64  // of its last checkpoint
+	diskOnly
+	of      *Giver // with the ledger's own parts
+	size    uint64 // of its last checkpoint
 	out     recordWriter
 	flushed time.Time
 }
 
-// diskOnly returns a ledger on the same database that can show the checkpoints, and has no tree of its own yet.
-// What it fails to find or to decode does not end l's use.
-func (l *Ledger) diskOnly() *Ledger {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	d := newLedger(l.options)
-	d.db = l.db
-	d.policies = l.policies
-	d.shared = l.shared
-	d.limits = l.savedLimits
-	d.savedLimits = l.savedLimits
-	d.amendments = slices.Clip(l.amendments)
-	d.saved = &Epoch{Header: l.saved.Header, State: &state.State{Policy: l.saved.State.Policy}}
-	d.recent = []*Epoch{d.saved}
-	d.subtrees = subtreesOnDisk()
-	d.wanted.Store(l.whatIsWanted())
-	return d
+// A diskOnly can show the checkpoints of a ledger. What it fails to find or to decode does not end that ledger's use.
+type diskOnly struct {
+	db      *DB
+	history *History
+	past    *Past
+}
+
+func diskOnlyOf(db *DB, history *History, past *Past) diskOnly {
+	db = db.apart()
+	history = history.lastSaved(db)
+	return diskOnly{db, history, past.over(db, history)}
 }
 
 // subtreesOnDisk are those of a ledger that has none in memory.
 func subtreesOnDisk() subtrees { return slices.Repeat(subtrees{{first: math.MaxUint64}}, 64) }
 
 // Give answers another ledger's request.
-func (l *Ledger) Give(w io.Writer, r *Request) error {
-	g := l.newGiving(w)
+func (gv *Giver) Give(w io.Writer, r *Request) error {
+	g := gv.newGiving(w)
 	var err error
 	switch r.piece {
 	case piecePrefix:
@@ -71,7 +78,7 @@ func (l *Ledger) Give(w io.Writer, r *Request) error {
 	case pieceRun:
 		err = g.run(r.span, r.head, r.withCold)
 	case pieceCheckpoint:
-		if size, _ := g.checkpointFrom(r.span.From); size > 0 && size < r.span.To {
+		if size, _ := g.db.checkpointFrom(r.span.From); size > 0 && size < r.span.To {
 			err = g.value(integer(&size))
 		}
 	case pieceVector:
@@ -81,16 +88,16 @@ func (l *Ledger) Give(w io.Writer, r *Request) error {
 	case pieceDirs:
 		err = g.dirs(r.dirs, r.head.Size, r.span.From)
 	case pieceLack:
-		if !l.isRemains {
-			err = g.value(new(l.Lack()))
+		if !gv.isRemains {
+			err = g.value(new(gv.history.Lack()))
 		}
 	}
 	return cmp.Or(err, g.out.end())
 }
 
-func (l *Ledger) newGiving(w io.Writer) *giving {
-	disk := l.diskOnly()
-	return &giving{Ledger: disk, of: l, size: disk.Saved(), out: newRecordWriter(w), flushed: time.Now()}
+func (gv *Giver) newGiving(w io.Writer) *giving {
+	disk := diskOnlyOf(gv.db, gv.history, gv.past)
+	return &giving{diskOnly: disk, of: gv, size: disk.history.Saved(), out: newRecordWriter(w), flushed: time.Now()}
 }
 
 func (g *giving) value(v codec.Value) error { return g.out.put(key(answerValue), codec.Encode(v)) }
@@ -109,12 +116,12 @@ func (g *giving) hash(level int, index uint64) (h format.Hash, err error) {
 	if err := g.alive(); err != nil {
 		return h, err
 	}
-	if g.get(key(keySubtree, uint64(level), index), &h) == nil {
+	if g.db.get(key(keySubtree, uint64(level), index), &h) == nil {
 		return h, nil
 	}
 	if level == 0 {
 		var header format.Header
-		if g.get(key(keyHeader, index), &header) == nil {
+		if g.db.get(key(keyHeader, index), &header) == nil {
 			return header.Leaf(), nil
 		}
 		e, err := g.epoch(index)
@@ -158,7 +165,7 @@ func (g *giving) vouchesFor(head format.Head) bool {
 	if !ok || own != head {
 		return false
 	}
-	_, err := g.readBookmark()
+	_, err := g.db.readBookmark()
 	return err == nil
 }
 
@@ -200,7 +207,7 @@ func hashList(hashes *[]format.Hash) codec.Value {
 
 // record passes on the one with a key. It returns the size of that, and why it could not be read.
 func (g *giving) record(k []byte) (size int, unread, err error) {
-	value, closer, unread := g.db.Get(k)
+	value, closer, unread := g.db.Pebble.Get(k)
 	if unread != nil {
 		return 0, unread, g.alive()
 	}
@@ -232,7 +239,7 @@ func (g *giving) grants(r *Request) error {
 	if bytes.HasPrefix(r.after, from) {
 		from = append(slices.Clip(r.after), 0)
 	}
-	it, err := g.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: key(keyGrant + 1)})
+	it, err := g.db.Pebble.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: key(keyGrant + 1)})
 	if err != nil {
 		return nil
 	}
@@ -260,7 +267,7 @@ func (g *giving) run(s Span, head format.Head, withCold bool) error {
 	n, sent := s.From, 0
 	for n < s.To && sent < runBytes {
 		headerBytes, noHeader, err := g.record(key(keyHeader, n))
-		if withCold && err == nil && g.of.savedBounds().chain.Holds(n) {
+		if withCold && err == nil && g.of.history.savedBounds().chain.Holds(n) {
 			size, err := g.coldEpoch(n)
 			if size == 0 || err != nil {
 				return err
@@ -288,7 +295,7 @@ func (g *giving) run(s Span, head format.Head, withCold bool) error {
 		}
 		n++
 	}
-	if err := g.out.put(key(answerCut, n), nil); err != nil || !whole || g.whatIsWanted().epochs.overlap(Span{s.From, n}) {
+	if err := g.out.put(key(answerCut, n), nil); err != nil || !whole || g.db.whatIsWanted().epochs.overlap(Span{s.From, n}) {
 		return err
 	}
 	return g.out.put(key(answerWhole), nil)
@@ -296,9 +303,9 @@ func (g *giving) run(s Span, head format.Head, withCold bool) error {
 
 // epoch returns the warm copy of one, or else the cold copy. The hash to check it by may be what is damaged here.
 func (g *giving) epoch(number uint64) (*Epoch, error) {
-	e, err := g.readEpoch(number)
-	if h, isCold := g.of.coldAt(max(number, 1)); err != nil && isCold {
-		return g.of.epochIn(h, number)
+	e, err := g.db.readEpoch(number)
+	if h, isCold := g.of.past.coldAt(max(number, 1)); err != nil && isCold {
+		return g.of.past.epochIn(h, number)
 	}
 	return e, err
 }
@@ -322,7 +329,7 @@ func (g *giving) coldEpoch(number uint64) (size int, err error) {
 
 // nextHeader returns the first number, of at least a given one, whose header is there or cannot be read.
 func (g *giving) nextHeader(number uint64) uint64 {
-	next, err := g.firstFrom(keyHeader, number)
+	next, err := g.db.firstFrom(keyHeader, number)
 	switch {
 	case err != nil:
 		return number
@@ -333,9 +340,9 @@ func (g *giving) nextHeader(number uint64) uint64 {
 }
 
 // ageGiven forgets the states that no other ledger has asked for lately.
-func (l *Ledger) ageGiven() { l.givenViews.age() }
+func (gv *Giver) ageGiven() { gv.givenViews.age() }
 
 // storedHead returns the head at a size, and whether the disk can show it.
-func (l *Ledger) storedHead(size uint64) (format.Head, bool) {
-	return l.newGiving(io.Discard).headAt(size)
+func (gv *Giver) storedHead(size uint64) (format.Head, bool) {
+	return gv.newGiving(io.Discard).headAt(size)
 }

@@ -14,13 +14,13 @@ import (
 // view returns the state at a size, or nil if this ledger cannot make it.
 // It is kept for a while, since a state is asked for level by level.
 func (g *giving) view(size uint64) *View {
-	if size == 0 || size > g.size || !g.hasPolicy() {
+	if size == 0 || size > g.size || !g.history.hasPolicy() {
 		return nil
 	}
 	v := g.of.givenViews.nearest(size - 1)
 	if v == nil || v.Header.Number != size-1 {
 		var err error
-		if v, err = g.viewFromDisk(size, g.alive); err != nil {
+		if v, err = g.past.viewFromDisk(size, g.alive); err != nil {
 			return nil
 		}
 	}
@@ -29,8 +29,8 @@ func (g *giving) view(size uint64) *View {
 }
 
 func (g *giving) vector(size uint64) error {
-	g.of.lend(size, g.of.Horizon())
-	checkpoint, vector, err := g.vectorBefore(size)
+	g.of.db.lend(size, g.of.history.Horizon())
+	checkpoint, vector, err := g.db.vectorBefore(size)
 	if err != nil || checkpoint != size {
 		v := g.view(size)
 		if v == nil {
@@ -43,7 +43,7 @@ func (g *giving) vector(size uint64) error {
 
 func (g *giving) tally(size uint64) error {
 	var stored format.Tally
-	if g.get(key(keyTally, size), &stored) == nil {
+	if g.db.get(key(keyTally, size), &stored) == nil {
 		return g.value(&stored)
 	}
 	v := g.view(size)
@@ -56,8 +56,8 @@ func (g *giving) tally(size uint64) error {
 // dirs gives those that it has, as they were at a size. Most are the same at a checkpoint
 // near that, and can then be given whatever else is damaged or wanted.
 func (g *giving) dirs(dirs []dirRef, size, since uint64) error {
-	g.of.lend(size, g.of.Horizon())
-	next, _ := g.checkpointFrom(size + 1)
+	g.of.db.lend(size, g.of.history.Horizon())
+	next, _ := g.db.checkpointFrom(size + 1)
 	checkpoints := []uint64{size, cmp.Or(next, math.MaxUint64)}
 	var unmatched []int
 	var changes [8 * maxDirsChecked][]dirItem
@@ -74,7 +74,7 @@ func (g *giving) dirs(dirs []dirRef, size, since uint64) error {
 			}
 			continue
 		}
-		items, _, found := g.storedDir(&dirs[i], g.alive, checkpoints...)
+		items, _, found := storedDir(g.db, &dirs[i], g.alive, checkpoints...)
 		if !found {
 			unmatched = append(unmatched, i)
 		}
@@ -105,12 +105,12 @@ func (g *giving) changes(d *dirRef, s Span) (items []dirItem) {
 		return nil
 	}
 	errEnough := errors.New("the taker has the rest")
-	err := g.rewinding(s.To, func(r *rewind) (err error) {
+	err := g.past.rewinding(s.To, func(r *rewind) (err error) {
 		if items, err = r.layer(d.id); err != nil {
 			return err
 		}
-		room := g.rangeBytes()
-		return g.eachPage(d.id, r.checkpoint, func(y layer, _, page []byte) (err error) {
+		room := g.db.rangeBytes()
+		return g.db.eachPage(d.id, r.checkpoint, func(y layer, _, page []byte) (err error) {
 			switch room -= len(page); {
 			case y.size <= s.From:
 				return errEnough
@@ -135,7 +135,7 @@ func (g *giving) changes(d *dirRef, s Span) (items []dirItem) {
 
 // storedDir returns a directory, if it has its hash at the last checkpoint of at most one of some sizes.
 // It calls progress after each part of a large one.
-func (l *Ledger) storedDir(d *dirRef, progress func() error, sizes ...uint64) (items dirScan, subdirs []dirItem, found bool) {
+func storedDir(db *DB, d *dirRef, progress func() error, sizes ...uint64) (items dirScan, subdirs []dirItem, found bool) {
 	for _, size := range sizes {
 		checker := newDirChecker()
 		check := func(item dirItem) error {
@@ -144,7 +144,7 @@ func (l *Ledger) storedDir(d *dirRef, progress func() error, sizes ...uint64) (i
 			}
 			return progress()
 		}
-		if items, _, err := l.scanDir(d.id, size); err == nil && items(check) == nil && checker.matches(d.hash) {
+		if items, _, err := db.scanDir(d.id, size); err == nil && items(check) == nil && checker.matches(d.hash) {
 			return items, checker.subdirs, true
 		}
 	}

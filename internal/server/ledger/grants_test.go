@@ -26,7 +26,7 @@ func TestAnAmendmentIsVoidWithoutTheGrantsThatItSigned(t *testing.T) {
 			defer s.Close()
 			edits := format.Edits{Keys: []format.ZoneKey{{ID: 1}}, Delivery: &format.Delivery{Grants: format.HashGrants(signed)}}
 			op := team.Client(0).SignCounted(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(team.Policy, 0, edits)})
-			epochs := s.Apply(1, []ledger.Item{{Entries: []ledger.Entry{{Structure: op.Structure, Grants: test.sent}}}})
+			epochs := s.Writer.Apply(1, []ledger.Item{{Entries: []ledger.Entry{{Structure: op.Structure, Grants: test.sent}}}})
 			if got := epochs[0].Counted[0].Result.Status; got != test.want {
 				t.Errorf("the amendment is %q, not %q", got, test.want)
 			}

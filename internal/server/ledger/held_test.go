@@ -21,11 +21,11 @@ func (s *story) idle(epochs int) {
 func TestTheHeldStateStaysLongerButNotForEver(t *testing.T) {
 	s := newStory(t)
 	s.idle(10)
-	s.Hold(5)
-	if s.idle(6000); !s.Recent(5) || s.Recent(4) {
+	s.History.Hold(5)
+	if s.idle(6000); !s.History.Recent(5) || s.History.Recent(4) {
 		t.Fatal("it should be the oldest in memory")
 	}
-	if s.idle(15_000); s.Recent(5) || s.Recent(s.Size()-5000) || !s.Recent(s.Size()-4000) {
+	if s.idle(15_000); s.History.Recent(5) || s.History.Recent(s.Size()-5000) || !s.History.Recent(s.Size()-4000) {
 		t.Fatal("only the usual ones should be left")
 	}
 }
@@ -35,11 +35,11 @@ func TestWhatManyWantOfAnOldEpochIsMadeOnce(t *testing.T) {
 	s.save(fx.Changes([]fx.Edit{fx.Model{}.RandomEdit(func(int) int { return 0 })})...)
 	number := s.Size() - 1
 	s.idle(5000)
-	if replay := fx.Must(s.Replay(number)); s.Recent(number) || replay != fx.Must(s.Replay(number)) {
+	if replay := fx.Must(s.Past.Replay(number)); s.History.Recent(number) || replay != fx.Must(s.Past.Replay(number)) {
 		t.Fatal("it is not old, or its replay was made twice")
 	}
-	first, _, err := s.Find(0, 1)
-	if second, _, _ := s.Find(0, 1); err != nil || first != second {
+	first, _, err := s.Past.Find(0, 1)
+	if second, _, _ := s.Past.Find(0, 1); err != nil || first != second {
 		t.Fatalf("it was read twice, or not at all: %v", err)
 	}
 }
@@ -51,7 +51,7 @@ func TestAReadIsAnsweredFromABaseThatHasLeftMemory(t *testing.T) {
 	s.save(fx.Write("read", 2))
 	want := s.readAt(base, format.Query{Path: fx.Path("read")})
 	s.idle(5000)
-	if s.Recent(base) || !bytes.Equal(s.readAt(base, format.Query{Path: fx.Path("read")}), want) {
+	if s.History.Recent(base) || !bytes.Equal(s.readAt(base, format.Query{Path: fx.Path("read")}), want) {
 		t.Error("the state is not old, or the replies differ")
 	}
 }
@@ -62,7 +62,7 @@ func (s *story) readAt(size uint64, queries ...format.Query) []byte {
 	read.Epoch, receipt.Epoch = size-1, size-1
 	plan := ledger.Plan{Reads: []*ledger.Read{read}, Receipts: []*ledger.Receipt{receipt}, Builder: ledger.NewProofBuilder()}
 	defer plan.Builder.Release()
-	reply := fx.Must(s.Reply(&ledger.Cursor{Size: size, TallySize: size, VectorSize: size}, plan))
+	reply := fx.Must(s.Replier.Reply(&ledger.Cursor{Size: size, TallySize: size, VectorSize: size}, plan))
 	if !read.Answered {
 		s.t.Fatal("the read is not answered")
 	}

@@ -48,90 +48,92 @@ func (s subtrees) trim(saved uint64) {
 }
 
 // subtree is called with l.mu held. A failure to read is in l.Err.
-func (l *Ledger) subtree(level int, index uint64) format.Hash {
-	if row := &l.subtrees[level]; index >= row.first {
+func (hist *History) subtree(level int, index uint64) format.Hash {
+	if row := &hist.subtrees[level]; index >= row.first {
 		return row.hashes[index-row.first]
 	}
 	var h format.Hash // it escapes, so it is declared only here
-	err := l.get(key(keySubtree, uint64(level), index), &h)
+	err := hist.db.get(key(keySubtree, uint64(level), index), &h)
 	if level > 0 && level <= thinnedLevels && errors.Is(err, pebble.ErrNotFound) {
-		left, right := l.subtree(level-1, 2*index), l.subtree(level-1, 2*index+1)
+		left, right := hist.subtree(level-1, 2*index), hist.subtree(level-1, 2*index+1)
 		return format.SumPair(format.DomainListBranch, &left, &right)
 	}
 	if err != nil {
-		l.fail(err)
+		hist.db.fail(err)
 	}
 	return h
 }
 
 // ConsistencyPath returns what extends the history between two sizes, neither of them
 // beyond the tip's.
-func (l *Ledger) ConsistencyPath(from, to uint64) []format.Hash {
-	return l.appendConsistencyPath(nil, from, to)
+func (hist *History) ConsistencyPath(from, to uint64) []format.Hash {
+	return hist.appendConsistencyPath(nil, from, to)
 }
 
-func (l *Ledger) appendConsistencyPath(span []format.Hash, from, to uint64) []format.Hash {
+func (hist *History) appendConsistencyPath(span []format.Hash, from, to uint64) []format.Hash {
 	if from >= to {
 		return span
 	}
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return format.AppendSpan(slices.Grow(span, 12), from, to, l.subtree)
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	return format.AppendSpan(slices.Grow(span, 12), from, to, hist.subtree)
 }
 
 // leafHashes returns those of the epochs between two sizes. Some may be on disk, so it lets apply in between.
-func (l *Ledger) leafHashes(from, to uint64) []format.Hash {
+func (hist *History) leafHashes(from, to uint64) []format.Hash {
 	leaves := make([]format.Hash, to-from)
 	for chunk := range slices.Chunk(leaves, 64) {
-		l.mu.RLock()
+		hist.mu.RLock()
 		for i := range chunk {
-			chunk[i] = l.subtree(0, from)
+			chunk[i] = hist.subtree(0, from)
 			from++
 		}
-		l.mu.RUnlock()
+		hist.mu.RUnlock()
 	}
 	return leaves
 }
 
 // Frontier returns the history at a size.
-func (l *Ledger) Frontier(size uint64) format.Frontier {
-	return format.Frontier{Size: size, Peaks: l.ConsistencyPath(0, size)}
+func (hist *History) Frontier(size uint64) format.Frontier {
+	return format.Frontier{Size: size, Peaks: hist.ConsistencyPath(0, size)}
 }
 
 // Head returns the head at a size.
-func (l *Ledger) Head(size uint64) format.Head { return l.Frontier(size).Head() }
+func (hist *History) Head(size uint64) format.Head { return hist.Frontier(size).Head() }
 
 // Contains reports whether a head is one of this history's.
-func (l *Ledger) Contains(h format.Head) bool { return h.Size <= l.Tip().Size() && l.Head(h.Size) == h }
+func (hist *History) Contains(h format.Head) bool {
+	return h.Size <= hist.Tip().Size() && hist.Head(h.Size) == h
+}
 
 // Consistency proves that the history at one size starts that at another.
-func (l *Ledger) ConsistencyProof(size, of uint64) *proof.Consistency {
-	return &proof.Consistency{Frontier: l.Frontier(size), After: l.ConsistencyPath(size, of)}
+func (hist *History) ConsistencyProof(size, of uint64) *proof.Consistency {
+	return &proof.Consistency{Frontier: hist.Frontier(size), After: hist.ConsistencyPath(size, of)}
 }
 
 // HeaderProof proves that an epoch is in the history at a size.
-func (l *Ledger) HeaderProof(number, in uint64) (proof.HeaderProof, error) {
-	h, err := l.Header(number)
-	return proof.HeaderProof{Before: l.Frontier(number), Header: h, After: l.ConsistencyPath(number+1, in)}, err
+func (past *Past) HeaderProof(number, in uint64) (proof.HeaderProof, error) {
+	h, err := past.Header(number)
+	return proof.HeaderProof{Before: past.history.Frontier(number), Header: h, After: past.history.ConsistencyPath(number+1, in)}, err
 }
 
 // delta returns what leads from the vector at one size to that at a larger one,
 // or false if the first is too long ago.
-func (l *Ledger) delta(from, to uint64) (format.VectorDelta, bool) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	first := l.recent[0].Header.Number
+func (hist *History) delta(from, to uint64) (format.VectorDelta, bool) {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	first := hist.recent[0].Header.Number
 	if from <= first {
 		return nil, false
 	}
 	if from == to {
 		return nil, true
 	}
-	if old, now := l.inMemory(from-1).State, l.inMemory(to-1).State; old != nil && now != nil {
+	if old, now := hist.inMemory(from-1).State, hist.inMemory(to-1).State; old != nil && now != nil {
 		return now.Vector.DeltaFrom(old.Vector), true
 	}
-	rises := make([]uint32, format.DeviceID(len(l.tip().State.Policy.Devices)).Slot())
-	for _, e := range l.recent[from-first : to-first] {
+	rises := make([]uint32, format.DeviceID(len(hist.tip().State.Policy.Devices)).Slot())
+	for _, e := range hist.recent[from-first : to-first] {
 		for _, slot := range e.raised {
 			rises[slot]++
 		}
@@ -140,23 +142,23 @@ func (l *Ledger) delta(from, to uint64) (format.VectorDelta, bool) {
 }
 
 // recentVector returns the vector at a size, or false if that is too long ago.
-func (l *Ledger) recentVector(size uint64) (format.Vector, bool) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	e := l.inMemory(size - 1)
+func (hist *History) recentVector(size uint64) (format.Vector, bool) {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	e := hist.inMemory(size - 1)
 	if e == nil {
 		return format.Vector{}, false
 	}
 	if e.State != nil {
 		return e.State.Vector, true
 	}
-	later := l.inMemory(l.firstFull).State.Vector
+	later := hist.inMemory(hist.firstFull).State.Vector
 	vector := make([]uint32, later.Len())
 	for slot, counter := range later.All() {
 		vector[slot] = counter
 	}
-	for number := size; number <= l.firstFull; number++ {
-		for _, slot := range l.inMemory(number).raised {
+	for number := size; number <= hist.firstFull; number++ {
+		for _, slot := range hist.inMemory(number).raised {
 			vector[slot]--
 		}
 	}

@@ -25,13 +25,13 @@ const maxAttestationWeight = 16
 //
 // A state's period begins when it is last given out as the present. Reads and seals make epochs
 // and leave the base where it is, so the horizon does not pass the base of the last old epoch.
-func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
-	horizon, policy := l.Horizon(), l.Tip().State.Policy
-	old, _ := l.AgreedAge()
+func (pr *Pruner) FindHorizon(now time.Time, pace func() error) (Limits, error) {
+	horizon, policy := pr.history.Horizon(), pr.history.Tip().State.Policy
+	old, _ := pr.history.AgreedAge()
 	if old <= horizon {
 		return Limits{}, nil
 	}
-	last, err := l.Header(old - 1)
+	last, err := pr.past.Header(old - 1)
 	if errors.Is(err, ErrLost) {
 		return Limits{}, nil // a later epoch will do
 	} else if err != nil {
@@ -41,7 +41,7 @@ func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
 	var marks []*format.Structure
 	best := map[format.UserID]*format.Structure{}
 	// No view is later than its epoch, so earlier epochs cannot do better.
-	err = l.eachCountedBackward(Span{horizon + 1, old}, pace, func(counted []format.Counted) (least uint64) {
+	err = pr.eachCountedBackward(Span{horizon + 1, old}, pace, func(counted []format.Counted) (least uint64) {
 		for i := range counted {
 			s := &counted[i].Structure
 			if s.AcceptedSize() <= horizon || Weight(s) > maxAttestationWeight || !policy.AttestsAge(s, now) {
@@ -66,15 +66,15 @@ func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
 	if err != nil || marks == nil {
 		return Limits{}, err
 	}
-	return l.limitsAt(horizon, marks, now)
+	return pr.limitsAt(horizon, marks, now)
 }
 
 // eachCountedBackward visits the structures of each stored epoch in a span, the latest first, down to the
 // number that visit last returned. It passes over what is wanted or lost.
-func (l *Ledger) eachCountedBackward(s Span, pace func() error, visit func([]format.Counted) (least uint64)) error {
-	h, _ := l.coldAt(s.To)
+func (pr *Pruner) eachCountedBackward(s Span, pace func() error, visit func([]format.Counted) (least uint64)) error {
+	h, _ := pr.past.coldAt(s.To)
 	warm := max(s.From, h.End())
-	it, err := newScanIterator(l.db, &pebble.IterOptions{LowerBound: key(keyCounted, warm), UpperBound: key(keyCounted, max(s.To, warm))})
+	it, err := newScanIterator(pr.db.Pebble, &pebble.IterOptions{LowerBound: key(keyCounted, warm), UpperBound: key(keyCounted, max(s.To, warm))})
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (l *Ledger) eachCountedBackward(s Span, pace func() error, visit func([]for
 	err = cmp.Or(it.Close(), err)
 	for size := min(s.To, h.End()); size > s.From && h.Holds(size-1) && err == nil; size-- {
 		var e *Epoch
-		if e, err = l.storedEpoch(size - 1); errors.Is(err, ErrLost) {
+		if e, err = pr.past.storedEpoch(size - 1); errors.Is(err, ErrLost) {
 			run, _ := h.Run(size - 1)
 			size = run.From + 1
 			err = nil
@@ -111,30 +111,30 @@ func chooseMarks(p *state.Policy, best map[format.UserID]*format.Structure, now 
 }
 
 // limitsAt holds marks to the policy at their horizon, as clients will.
-func (l *Ledger) limitsAt(horizon uint64, marks []*format.Structure, now time.Time) (Limits, error) {
-	policy, err := l.PolicyAt(horizon)
+func (pr *Pruner) limitsAt(horizon uint64, marks []*format.Structure, now time.Time) (Limits, error) {
+	policy, err := pr.history.PolicyAt(horizon)
 	if err != nil || !policy.ProvesExpiry(marks, now) {
 		return Limits{}, err
 	}
 	limits := Limits{Horizon: horizon}
 	for _, s := range marks {
-		mark, err := l.TimeAttestation(s, horizon)
+		mark, err := pr.past.TimeAttestation(s, horizon)
 		if err != nil || mark.Accepted != nil && mark.Accepted.Header.Policy != policy.Hash {
 			return Limits{}, err
 		}
 		limits.Attestations = append(limits.Attestations, mark)
 	}
-	return limits, l.Err()
+	return limits, pr.db.Err()
 }
 
 // TimeAttestation shows a structure as its device's word on a horizon that it had accepted.
-func (l *Ledger) TimeAttestation(s *format.Structure, horizon uint64) (proof.TimeAttestation, error) {
+func (past *Past) TimeAttestation(s *format.Structure, horizon uint64) (proof.TimeAttestation, error) {
 	accepted := s.AcceptedSize()
-	mark := proof.TimeAttestation{Structure: *s, ToView: l.ConsistencyPath(accepted, s.View.Size)}
+	mark := proof.TimeAttestation{Structure: *s, ToView: past.history.ConsistencyPath(accepted, s.View.Size)}
 	if accepted == horizon {
 		return mark, nil
 	}
-	h, err := l.Header(accepted - 1)
-	mark.Accepted = &proof.Step{Gap: l.ConsistencyPath(horizon, accepted-1), Header: h}
+	h, err := past.Header(accepted - 1)
+	mark.Accepted = &proof.Step{Gap: past.history.ConsistencyPath(horizon, accepted-1), Header: h}
 	return mark, err
 }

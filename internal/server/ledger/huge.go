@@ -58,8 +58,8 @@ func (i hashedItem) isRemoval() bool { return i.hash == format.Hash{} }
 
 // openHuge is Open for such a directory.
 func (o *oldDirs) openHuge(stub *merkle.Node, dir format.Stamp) error {
-	o.views.outlining.Lock()
-	defer o.views.outlining.Unlock()
+	o.past.views.outlining.Lock()
+	defer o.past.views.outlining.Unlock()
 	var d *hugeDir
 	var whole outline
 	err := o.reading(func(r *rewind) (err error) {
@@ -84,7 +84,7 @@ func (o *oldDirs) openHuge(stub *merkle.Node, dir format.Stamp) error {
 	}
 	o.outlines.put(dir, whole.branch, weight, maxOutlined)
 	o.outlinedBytes += d.bytes
-	o.isHuge.Store(o.outlinedBytes > cmp.Or(o.options.hugeDirBytes, maxListed))
+	o.isHuge.Store(o.outlinedBytes > cmp.Or(o.past.db.options.hugeDirBytes, maxListed))
 	stub.Become(whole.branch)
 	return nil
 }
@@ -98,7 +98,7 @@ type outline struct {
 
 // outlineRange returns that of the tags which begin with depth bits of a prefix. It expects about some items, if that is known.
 func (d *hugeDir) outlineRange(prefix format.Tag, depth, expected int) (outline, error) {
-	room := cmp.Or(d.options.leavesPerPass, heap.Buffer(leavesPerPass, leavesPerPass/8))
+	room := cmp.Or(d.past.db.options.leavesPerPass, heap.Buffer(leavesPerPass, leavesPerPass/8))
 	if depth == maxPassDepth {
 		room = 1 << 30
 	}
@@ -214,7 +214,7 @@ func (p *pass) run(d *hugeDir) error {
 	for _, page := range d.undo {
 		add(page)
 	}
-	err := d.eachPage(d.dir, d.checkpoint, func(_ layer, k, page []byte) error {
+	err := d.past.db.eachPage(d.dir, d.checkpoint, func(_ layer, k, page []byte) error {
 		d.stored = append(d.stored, bytes.Clone(k))
 		add(bytes.Clone(page))
 		return nil
@@ -315,8 +315,8 @@ func (p hugePart) read() ([]dirItem, error) {
 	if !slices.ContainsFunc(items, func(i dirItem) bool { return len(i.record) == 0 }) {
 		return items, nil
 	}
-	if err := p.checkKept(p.checkpoint); err != nil && p.isRewound {
-		p.views.clear()
+	if err := p.past.checkKept(p.checkpoint); err != nil && p.isRewound {
+		p.past.views.clear()
 		return nil, err
 	}
 	return nil, p.explain(errLayer)
@@ -341,7 +341,7 @@ func (d *hugeDir) withPage(number uint32, use func(page []byte)) error {
 	if stored < 0 || stored >= len(d.stored) {
 		return nil
 	}
-	page, closer, err := d.db.Get(d.stored[stored])
+	page, closer, err := d.past.db.Pebble.Get(d.stored[stored])
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}

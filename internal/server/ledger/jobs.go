@@ -69,7 +69,7 @@ func (p *pruning) keepUnheard(window []placedEpoch) error {
 	var heard uint32
 	if len(window) > 1 {
 		last := window[len(window)-1]
-		e, i, err := p.find(last.place.Device(), last.place.Counter(), func(format.Stamp) (uint64, error) { return last.number, nil })
+		e, i, err := p.past.find(last.place.Device(), last.place.Counter(), func(format.Stamp) (uint64, error) { return last.number, nil })
 		if err == nil {
 			heard = min(e.Counted[i].Structure.Settled, last.place.Counter()-1)
 		}

@@ -23,14 +23,14 @@ func TestPruningKeepsOnlyTheLastStructureOfAJobsSlot(t *testing.T) {
 	a.save(fixture.Update(team.Policy, a.write("g")), 0)
 	a.prune()
 	a.Restart()
-	if _, _, err := a.Find(format.FirstJob, 1); err != nil {
+	if _, _, err := a.Past.Find(format.FirstJob, 1); err != nil {
 		t.Fatalf("a structure that has not expired: %v", err)
 	}
 	a.limit(ledger.Limits{Horizon: a.Size()})
 	a.prune()
 	a.Restart()
 	for counter := uint32(1); counter <= 3; counter++ {
-		if _, _, err := a.Find(format.FirstJob, counter); (err == nil) != (counter == 3) {
+		if _, _, err := a.Past.Find(format.FirstJob, counter); (err == nil) != (counter == 3) {
 			t.Errorf("structure %d: %v", counter, err)
 		}
 	}
@@ -55,7 +55,7 @@ func TestPruningKeepsWhatAJobHasNotHeardOf(t *testing.T) {
 	a.prune()
 	a.Restart()
 	for counter := uint32(1); counter <= 4; counter++ {
-		if _, _, err := a.Find(format.FirstJob, counter); (err == nil) != (counter > 1) {
+		if _, _, err := a.Past.Find(format.FirstJob, counter); (err == nil) != (counter > 1) {
 			t.Errorf("structure %d: %v", counter, err)
 		}
 	}

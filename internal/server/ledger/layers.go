@@ -223,13 +223,13 @@ type listing struct {
 
 // eachPage visits the pages that make up a directory at the last checkpoint of at most a size,
 // the newest layer first. visit must not keep k or page.
-func (l *Ledger) eachPage(dir format.Stamp, size uint64, visit func(y layer, k, page []byte) error) error {
-	return l.eachPageSince(dir, 0, size, visit)
+func (db *DB) eachPage(dir format.Stamp, size uint64, visit func(y layer, k, page []byte) error) error {
+	return db.eachPageSince(dir, 0, size, visit)
 }
 
 // eachPageSince is eachPage without the layers that there were at an earlier size.
-func (l *Ledger) eachPageSince(dir format.Stamp, since, size uint64, visit func(y layer, k, page []byte) error) error {
-	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: layersFrom(dir, size), UpperBound: layersFrom(dir, since)})
+func (db *DB) eachPageSince(dir format.Stamp, since, size uint64, visit func(y layer, k, page []byte) error) error {
+	it, err := db.Pebble.NewIter(&pebble.IterOptions{LowerBound: layersFrom(dir, size), UpperBound: layersFrom(dir, since)})
 	if err != nil {
 		return err
 	}
@@ -243,7 +243,7 @@ func (l *Ledger) eachPageSince(dir format.Stamp, since, size uint64, visit func(
 		err = visit(y, it.Key(), it.Value())
 	}
 	if err = cmp.Or(it.Close(), err); errors.Is(err, errLayer) {
-		return l.fail(err)
+		return db.fail(err)
 	}
 	return err
 }
@@ -252,13 +252,13 @@ var errHugeDir = errors.New("the directory is too large to be read at once")
 
 // readDirUpTo returns a directory as it was at the last checkpoint of at most a size.
 // It fails with errHugeDir if the layers have more than some bytes.
-func (l *Ledger) readDirUpTo(dir format.Stamp, size uint64, room int) (s listing, err error) {
+func (db *DB) readDirUpTo(dir format.Stamp, size uint64, room int) (s listing, err error) {
 	var (
 		above []dirItem // of the layers above the full one, newest first
 		full  []dirItem
 		buf   []byte
 	)
-	err = l.eachPage(dir, size, func(y layer, _, page []byte) (err error) {
+	err = db.eachPage(dir, size, func(y layer, _, page []byte) (err error) {
 		room -= len(page)
 		if room < 0 {
 			return errHugeDir
@@ -282,9 +282,9 @@ var errFullLayer = errors.New("the directory has been written anew")
 
 // readChanges returns, in order, the last item of each tag that a directory got between two checkpoints, and
 // the bytes of all that it got. It fails with errFullLayer if one of its layers there is full.
-func (l *Ledger) readChanges(dir format.Stamp, since, size uint64) (items []dirItem, stored int, err error) {
+func (db *DB) readChanges(dir format.Stamp, since, size uint64) (items []dirItem, stored int, err error) {
 	var all []dirItem
-	err = l.eachPageSince(dir, since, size, func(y layer, _, page []byte) (err error) {
+	err = db.eachPageSince(dir, since, size, func(y layer, _, page []byte) (err error) {
 		if y.full {
 			return errFullLayer
 		}
@@ -340,10 +340,10 @@ func stableOrder(items []dirItem) []uint64 {
 
 // eachDir visits every directory that has a layer. It holds no iterator
 // meanwhile, which would keep replaced tables on the disk.
-func (l *Ledger) eachDir(visit func(dir format.Stamp) error) error {
+func (db *DB) eachDir(visit func(dir format.Stamp) error) error {
 	var dirs []format.Stamp
 	for from := key(keyLayer); ; from = layersFrom(dirs[len(dirs)-1], 0) {
-		it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: key(keyLayer + 1)})
+		it, err := db.Pebble.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: key(keyLayer + 1)})
 		if err != nil {
 			return err
 		}

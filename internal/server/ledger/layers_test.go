@@ -41,9 +41,9 @@ func TestLargeDirectoriesKeepTheirPast(t *testing.T) {
 			if status := a.save(fx.Update(a.client.Policy, changes...), 0); status != format.OK {
 				t.Fatal(status)
 			}
-			was[a.Size()], heads[a.Size()] = a.files(a.Size()), a.Head(a.Size())
+			was[a.Size()], heads[a.Size()] = a.files(a.Size()), a.History.Head(a.Size())
 			if r.IntN(3) > 0 {
-				fx.Must(0, a.Checkpoint(unpaced))
+				fx.Must(0, a.Saver.Checkpoint(unpaced))
 			}
 			if step == 10 {
 				a.snapshot(0, a.Size())
@@ -56,7 +56,7 @@ func TestLargeDirectoriesKeepTheirPast(t *testing.T) {
 			}
 		}
 		a.snapshot(0, 0)
-		fx.Must(0, a.Checkpoint(unpaced))
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
 		a.limit(ledger.Limits{Horizon: a.Size()})
 		a.prune()
 		if live, want := a.live(), a.files(a.Size()); !reflect.DeepEqual(live, want) {
@@ -78,14 +78,14 @@ func TestARewrittenDirectoryDoesNotGrow(t *testing.T) {
 				changes = append(changes, a.write(fmt.Sprint(i)))
 			}
 			a.save(fx.Update(a.client.Policy, changes...), 0)
-			fx.Must(0, a.Checkpoint(unpaced))
+			fx.Must(0, a.Saver.Checkpoint(unpaced))
 			a.Restart()
 		}
 		a.save(format.Structure{Op: format.OpSeal}, 0)
-		fx.Must(0, a.Checkpoint(unpaced))
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
 		a.limit(ledger.Limits{Horizon: a.Size()})
 		a.prune()
-		fx.Must(0, a.Snapshot(&sizes[round]))
+		fx.Must(0, a.Store.Snapshot(&sizes[round]))
 	}
 	if sizes[1] > 60_000 {
 		t.Errorf("200 files take %v bytes", sizes)
@@ -112,18 +112,18 @@ func TestOwedStructuresOutliveTheirCheckpoints(t *testing.T) {
 				s.catchUp(s.writer)
 				s.Limit(ledger.Limits{Horizon: s.Size()})
 				s.checkpoint()
-				fx.Must(s.Prune(nothing))
+				fx.Must(s.Pruner.Prune(nothing))
 			}
 			s.checkpoint()
 			s.Restart()
 			for counter := uint32(1); counter <= 3; counter++ {
-				if e, _, err := s.Find(1, counter); err != nil || e.Header.Number != uint64(counter) {
+				if e, _, err := s.Past.Find(1, counter); err != nil || e.Header.Number != uint64(counter) {
 					t.Fatalf("structure %d: %v", counter, err)
 				}
 			}
 		}
 	}
-	if _, _, err := s.Find(0, 1); err == nil {
+	if _, _, err := s.Past.Find(0, 1); err == nil {
 		t.Error("a structure that nobody waits for was kept")
 	}
 }
@@ -143,7 +143,7 @@ func TestOldDirectoriesOfChosenTags(t *testing.T) {
 			t.Fatal(status)
 		}
 		was[a.Size()] = a.files(a.Size())
-		fx.Must(0, a.Checkpoint(unpaced))
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
 	}
 	a.Restart()
 	for size, want := range was {

@@ -23,11 +23,11 @@ func TestALeapMovesOnlyWhatHasChanged(t *testing.T) {
 			changes = append(changes, a.write(fmt.Sprint(i)))
 		}
 		a.save(fx.Update(a.client.Policy, changes...), 0)
-		fx.Must(0, a.Checkpoint(unpaced))
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
 		a.save(fx.Update(a.client.Policy, a.write("last")), 0)
 		twin := a.Fork(a.Size())
-		fx.Must(0, twin.Checkpoint(unpaced))
-		l, _, err := catchUp(away, &a.team.Genesis, fx.Must(twin.Target()), from(twin))
+		fx.Must(0, twin.Saver.Checkpoint(unpaced))
+		l, _, err := catchUp(away, &a.team.Genesis, fx.Must(twin.History.Target()), from(twin))
 		fx.Must(l, err).Close()
 		twin.Close()
 
@@ -36,10 +36,10 @@ func TestALeapMovesOnlyWhatHasChanged(t *testing.T) {
 		}
 		a.save(fx.Update(a.client.Policy, a.write("1"), fx.Do(format.Remove, "2")), 0)
 		a.limit(ledger.Limits{Horizon: a.Size()})
-		fx.Must(0, a.Checkpoint(unpaced))
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
 		var moved byteCount
-		counting := giverFunc(func(w io.Writer, r *ledger.Request) error { return a.Give(io.MultiWriter(w, &moved), r) })
-		l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(counting))
+		counting := giverFunc(func(w io.Writer, r *ledger.Request) error { return a.Giver.Give(io.MultiWriter(w, &moved), r) })
+		l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), from(counting))
 		if fx.Must(0, err); !leapt || !maps.Equal(present(l), a.presentContents()) || !isShortLived && moved > files {
 			t.Errorf("it has other files, or has not leapt (%v), or has moved too much (%d bytes)", leapt, moved)
 		}
@@ -48,7 +48,7 @@ func TestALeapMovesOnlyWhatHasChanged(t *testing.T) {
 }
 
 func present(l *ledger.Ledger) map[format.Hash]bool {
-	return (&aging{Server: &fx.Server{Archive: ledger.Archive{Ledger: l}}}).presentContents()
+	return (&aging{Server: &fx.Server{Ledger: l}}).presentContents()
 }
 
 // The first source breaks off in each answer, so a part of the directory is written in vain.
@@ -59,7 +59,7 @@ func TestALargeDirectoryIsGivenTakenAndLoadedInRanges(t *testing.T) {
 	a.Restart()
 	halting := giverFunc(func(w io.Writer, r *ledger.Request) error {
 		var answer bytes.Buffer
-		fx.Must(0, a.Give(&answer, r))
+		fx.Must(0, a.Giver.Give(&answer, r))
 		w.Write(answer.Bytes()[:answer.Len()/2])
 		return io.ErrUnexpectedEOF
 	})
@@ -80,11 +80,11 @@ func TestALargeDirectoryIsGivenTakenAndLoadedInRanges(t *testing.T) {
 			if status := a.save(fx.Update(a.client.Policy, changes...), 0); status != format.OK {
 				t.Fatal(status)
 			}
-			fx.Must(0, a.Checkpoint(unpaced))
+			fx.Must(0, a.Saver.Checkpoint(unpaced))
 		}
 		a.limit(ledger.Limits{Horizon: a.Size()})
-		fx.Must(0, a.Checkpoint(unpaced))
-		l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), both)
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
+		l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), both)
 		if fx.Must(0, err); !leapt || !maps.Equal(present(l), a.presentContents()) {
 			t.Errorf("in round %d it has other files, or has not leapt (%v)", round, leapt)
 		}
@@ -107,16 +107,16 @@ func TestALargeDirectoryIsGivenFromBetweenTwoCheckpoints(t *testing.T) {
 	}
 	twin := a.Fork(a.Size())
 	defer twin.Close()
-	fx.Must(0, twin.Checkpoint(unpaced))
+	fx.Must(0, twin.Saver.Checkpoint(unpaced))
 	a.save(fx.Update(a.client.Policy, a.write("later")), 0)
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	dirsFromAnother := giverFunc(func(w io.Writer, r *ledger.Request) error {
 		if r.AsksForDirs() {
-			return a.Give(w, r)
+			return a.Giver.Give(w, r)
 		}
-		return twin.Give(w, r)
+		return twin.Giver.Give(w, r)
 	})
-	l, leapt, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(twin.Target()), from(dirsFromAnother))
+	l, leapt, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(twin.History.Target()), from(dirsFromAnother))
 	defer fx.Must(l, err).Close()
 	if !leapt || !maps.Equal(present(l), present(twin.Ledger)) {
 		t.Errorf("it has other files, or has not leapt (%v)", leapt)

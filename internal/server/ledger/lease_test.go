@@ -14,10 +14,10 @@ func TestLeasesDoNotStopTheSearchForBlocks(t *testing.T) {
 	defer server.Close()
 	take := &format.Acquire{Serial: 1, Kind: format.SharedLease}
 	server.OrderOps(c.SignCounted(format.Structure{Op: format.OpSeal, Incarnation: 1, Renewal: &format.Renewal{Acquire: take}}))
-	if err := server.Checkpoint(func() error { return nil }); err != nil || server.Tip().Header.Holders != 1 {
+	if err := server.Saver.Checkpoint(func() error { return nil }); err != nil || server.History.Tip().Header.Holders != 1 {
 		t.Fatalf("no lease was stored: %v", err)
 	}
-	err := server.PresentContents(func() error { return nil }, func(format.Hash, uint8) error {
+	err := server.Lister.PresentContents(func() error { return nil }, func(format.Hash, uint8) error {
 		t.Error("a lease names a block")
 		return nil
 	})

@@ -18,16 +18,16 @@ func TestTheHashesOfExpiredEpochsAreJoinedFromTwoDamagedLedgers(t *testing.T) {
 	for i := range 3000 {
 		a.Order(nil, format.Hash{byte(i), byte(i >> 8)})
 	}
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	var damaged []giver
 	for _, lost := range []ledger.Span{{From: 390, To: 781}, {From: 781, To: 1170}} {
 		s := a.Fork(a.Size())
 		defer s.Close()
-		fx.Must(0, s.Checkpoint(unpaced))
+		fx.Must(0, s.Saver.Checkpoint(unpaced))
 		s.LoseExpiredHashes(lost)
 		damaged = append(damaged, s.AsRemains())
 	}
-	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.Target()), from(damaged...))
+	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.History.Target()), from(damaged...))
 	if err != nil {
 		t.Fatal(err)
 	}

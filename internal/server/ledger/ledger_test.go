@@ -62,7 +62,7 @@ func (s *story) save(changes ...format.Change) {
 }
 
 func (s *story) checkpoint() {
-	if err := s.Checkpoint(nothing); err != nil {
+	if err := s.Saver.Checkpoint(nothing); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -102,8 +102,8 @@ func (s *story) review(r *rand.Rand) {
 	head := s.writer.Head.Head()
 	for _, i := range r.Perm(int(head.Size)) {
 		size := uint64(i + 1)
-		a := fx.Must(s.OldState(size, head.Size, queries))
-		policy := fx.Must(verify.OldPolicy(s.Amendments(0, head.Size), team.Policy.FS, a.Header.Policy))
+		a := fx.Must(s.Archive().OldState(size, head.Size, queries))
+		policy := fx.Must(verify.OldPolicy(s.History.Amendments(0, head.Size), team.Policy.FS, a.Header.Policy))
 		for j, f := range fx.Must(verify.OldState(a, head, size, policy, queries)) {
 			if want, status := s.models[size].Stat(fx.Paths[j]); f.Status != status || status == format.OK && !reflect.DeepEqual(f.Entry, want) {
 				s.t.Fatalf("%s at size %d: %+v", fx.Paths[j], size, f)
@@ -112,7 +112,7 @@ func (s *story) review(r *rand.Rand) {
 	}
 	s.catchUp(team.Client(1))
 	for counter := uint32(1); counter <= s.writer.Settled; counter++ {
-		if e, i, err := s.Find(0, counter); err != nil || e.Counted[i].Structure.Counter != counter {
+		if e, i, err := s.Past.Find(0, counter); err != nil || e.Counted[i].Structure.Counter != counter {
 			s.t.Fatalf("structure %d: %v", counter, err)
 		}
 	}
@@ -137,11 +137,11 @@ func TestEveryOldStateSurvivesRestarts(t *testing.T) {
 func TestSnapshot(t *testing.T) {
 	s, r := newStory(t), rand.New(rand.NewPCG(1, 1))
 	s.wander(r, 60)
-	vouches := []format.Vouch{team.Vouch(0, s.Head(5))}
-	s.KeepVouches(vouches)
+	vouches := []format.Vouch{team.Vouch(0, s.History.Head(5))}
+	s.History.KeepVouches(vouches)
 	s.checkpoint()
 	var snapshot bytes.Buffer
-	if err := s.Snapshot(&snapshot); err != nil {
+	if err := s.Store.Snapshot(&snapshot); err != nil {
 		t.Fatal(err)
 	}
 	for _, n := range []int{0, snapshot.Len() / 2, snapshot.Len() - 1} {
@@ -153,8 +153,8 @@ func TestSnapshot(t *testing.T) {
 	if err := ledger.Receive(s.Options, &snapshot); err != nil {
 		t.Fatal(err)
 	}
-	if s.Restart(); s.Durable() != 60 || !reflect.DeepEqual(s.Vouches(), vouches) {
-		t.Fatalf("the copy is at entry %d, with vouches %v", s.Durable(), s.Vouches())
+	if s.Restart(); s.History.Durable() != 60 || !reflect.DeepEqual(s.History.Vouches(), vouches) {
+		t.Fatalf("the copy is at entry %d, with vouches %v", s.History.Durable(), s.History.Vouches())
 	}
 	s.review(r)
 }
@@ -167,7 +167,7 @@ func TestGrantsAreKeptOnlyIfTheirAmendmentApplies(t *testing.T) {
 		s.catchUp(s.writer)
 	}
 	for range 2 {
-		if own, others := fx.Must(s.Grants(1)), fx.Must(s.Grants(0)); len(own) != 1 || own[0].Key != 0 || len(others) > 0 {
+		if own, others := fx.Must(s.History.Grants(1)), fx.Must(s.History.Grants(0)); len(own) != 1 || own[0].Key != 0 || len(others) > 0 {
 			t.Fatalf("got %v and %v", own, others)
 		}
 		s.checkpoint()
@@ -205,13 +205,13 @@ func TestLongHistory(t *testing.T) {
 	read := &idle.ReadSigner([16]byte{}, []format.Query{{Path: fx.Path("a")}})()[0]
 	idle.Expect(1, read)
 	s.OrderOps(read, idle.SignCounted(format.Structure{Op: format.OpSeal}))
-	head := s.Head(s.Size())
+	head := s.History.Head(s.Size())
 	reply := s.Answer(idle, s.Vouched(head.Size, team.Vouch(0, head), team.Vouch(1, head)), 0, map[uint64]*verify.Op{1: read})
 	a, err := idle.Accept(reply)
 	if err != nil || !reply.FullVector || len(a.Saves) != 1 || a.Reads[0].Answers[0].Entry.Content.Size != 2 {
 		t.Fatalf("got %+v, %v", a, err)
 	}
-	if !s.ConsistencyProof(3, head.Size).Of(head) || !s.Contains(s.writer.Head.Head()) || len(fx.Must(s.Replay(2)).Counted) != 1 {
+	if !s.History.ConsistencyProof(3, head.Size).Of(head) || !s.History.Contains(s.writer.Head.Head()) || len(fx.Must(s.Past.Replay(2)).Counted) != 1 {
 		t.Fatal("the start of the history is lost")
 	}
 }
@@ -222,11 +222,11 @@ func TestReadersAndCheckpointsRunBesideApply(t *testing.T) {
 	l, done := s.Ledger, make(chan struct{})
 	var readers sync.WaitGroup
 	for _, work := range []func() error{
-		func() error { return l.Checkpoint(nothing) },
-		func() error { _, err := l.Replays(1, l.Tip().Size()); return err },
+		func() error { return l.Saver.Checkpoint(nothing) },
+		func() error { _, err := l.Past.Replays(1, l.History.Tip().Size()); return err },
 		func() error {
-			size := l.Tip().Size()
-			_, err := ledger.Archive{Ledger: l}.OldState(1+dice.Uint64N(size), size, []format.Query{{Kind: format.List, Limit: 50}})
+			size := l.History.Tip().Size()
+			_, err := ledger.Archive{Past: l.Past}.OldState(1+dice.Uint64N(size), size, []format.Query{{Kind: format.List, Limit: 50}})
 			return err
 		},
 	} {
@@ -256,7 +256,7 @@ func TestFailedCheckpointLosesNothing(t *testing.T) {
 	s.wander(r, 20)
 	s.Order(nil)
 	s.models = append(s.models, s.models[len(s.models)-1])
-	if before := s.Durable(); s.Checkpoint(func() error { return io.ErrShortWrite }) == nil || s.Durable() != before {
+	if before := s.History.Durable(); s.Saver.Checkpoint(func() error { return io.ErrShortWrite }) == nil || s.History.Durable() != before {
 		t.Fatal("a checkpoint counts though its blocks are not on disk")
 	}
 	s.wander(r, 20)
@@ -297,7 +297,7 @@ func TestDamagedStateIsNotLoaded(t *testing.T) {
 			c := team.Client(0)
 			s.OrderOps(c.SignCounted(fx.Update(team.Policy, fx.Do(format.MakeDir, "d"), fx.Write("d/f", 1))),
 				c.SignCounted(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(team.Policy, 0, format.Edits{})}))
-			if err := errors.Join(s.Checkpoint(nothing), s.Close()); err != nil {
+			if err := errors.Join(s.Saver.Checkpoint(nothing), s.Close()); err != nil {
 				t.Fatal(err)
 			}
 			db := fx.Must(pebble.Open(s.Options.Dir, &pebble.Options{FS: s.Options.FS}))

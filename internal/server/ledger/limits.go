@@ -57,31 +57,31 @@ func (m *Limits) voids(e *Entry, p *state.Policy) bool {
 }
 
 // Saved returns the size of the history at the last checkpoint.
-func (l *Ledger) Saved() uint64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.saved.Size()
+func (hist *History) Saved() uint64 {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	return hist.saved.Size()
 }
 
 // Limits returns those in force at the tip.
-func (l *Ledger) Limits() Limits {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.limits
+func (hist *History) Limits() Limits {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	return hist.limits
 }
 
 // Horizon returns the size of the history at the oldest state that is served,
 // snapshots aside.
-func (l *Ledger) Horizon() uint64 { return max(l.Limits().Horizon, 1) }
+func (hist *History) Horizon() uint64 { return max(hist.Limits().Horizon, 1) }
 
 // SavedHorizon is the Horizon of the last checkpoint, which Prune and Contents go by.
-func (l *Ledger) SavedHorizon() uint64 { return max(l.savedBounds().Horizon, 1) }
+func (hist *History) SavedHorizon() uint64 { return max(hist.savedBounds().Horizon, 1) }
 
 // ErrExpired means that a state is before the horizon, and no snapshot.
 var ErrExpired = errors.New("that state has expired")
 
-func (l *Ledger) retained(size uint64) error {
-	if size < l.Horizon() && !l.Tip().State.Policy.IsSnapshot(size) {
+func (hist *History) retained(size uint64) error {
+	if size < hist.Horizon() && !hist.Tip().State.Policy.IsSnapshot(size) {
 		return ErrExpired
 	}
 	return nil
@@ -89,7 +89,7 @@ func (l *Ledger) retained(size uint64) error {
 
 // Horizon proves the horizon to a client whose head has a size.
 func (a Archive) HorizonProof(head uint64) (*proof.Horizon, error) {
-	limits := a.Limits()
+	limits := a.Past.history.Limits()
 	horizon, err := a.startProof(max(limits.Horizon, 1), head)
 	if err == nil {
 		horizon.Attestations = limits.Attestations
@@ -106,6 +106,6 @@ func (a Archive) startProof(size, head uint64) (*proof.Horizon, error) {
 	if err != nil {
 		return nil, err
 	}
-	past, err := a.HeaderProof(size-1, head)
+	past, err := a.Past.HeaderProof(size-1, head)
 	return &proof.Horizon{HeaderProof: past, Vector: v.Vector.Delta(), Tally: v.Tally}, err
 }

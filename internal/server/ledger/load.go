@@ -36,45 +36,45 @@ func buildDir(room *merkle.Arena, dir format.Stamp, leaves []*merkle.Node, depth
 var errImage = errors.New("the tree's pages do not lead to the checkpoint")
 
 // loadTree starts the ledger's tries, which must be empty, at the checkpoint that ends with a header.
-func (l *Ledger) loadTree(h *format.Header, name string) (*triestore.Version, error) {
-	files := l.options.paging(name)
+func (t *Tree) loadTree(h *format.Header, name string) (*triestore.Version, error) {
+	files := t.db.options.paging(name)
 	var isLoaded atomic.Bool
 	files.Failed = func(err error) {
 		if isLoaded.Load() {
-			l.fail(err)
+			t.db.fail(err)
 		}
 	}
-	v, err := l.loadTreeIn(files, h)
+	v, err := t.loadTreeIn(files, h)
 	if errors.Is(err, ErrPages) || errors.Is(err, errImage) {
-		cmp.Or(l.options.Logger, slog.Default()).Warn("making the tree's pages anew", "error", err)
-		if err := cmp.Or(l.tries.Close(), files.Remove()); err != nil {
+		cmp.Or(t.db.options.Logger, slog.Default()).Warn("making the tree's pages anew", "error", err)
+		if err := cmp.Or(t.tries.Close(), files.Remove()); err != nil {
 			return nil, err
 		}
-		l.tries = triestore.Store{}
-		clear(l.dirUsages)
-		v, err = l.loadTreeIn(files, h)
+		t.tries = triestore.Store{}
+		clear(t.dirUsages)
+		v, err = t.loadTreeIn(files, h)
 	}
 	if err != nil {
 		return nil, err
 	}
 	isLoaded.Store(true)
-	l.flusher.began = time.Now()
-	l.freezeTree()
-	l.flushTree(h.Number + 1)
+	t.flusher.began = time.Now()
+	t.freezeTree()
+	t.flushTree(h.Number + 1)
 	return v, nil
 }
 
-func (l *Ledger) loadTreeIn(files triestore.Paging, h *format.Header) (*triestore.Version, error) {
-	old, encoded, err := l.tries.Open(files)
+func (t *Tree) loadTreeIn(files triestore.Paging, h *format.Header) (*triestore.Version, error) {
+	old, encoded, err := t.tries.Open(files)
 	if err != nil {
 		return nil, err
 	}
-	note := imageNote{usages: l.dirUsages}
+	note := imageNote{usages: t.dirUsages}
 	if encoded != nil && codec.Decode(encoded, &note) != nil || note.size > h.Number+1 {
 		return nil, errImage
 	}
 	// Some goroutines only wait for their children, and others for the disk.
-	ld := &loader{ledger: l, since: note.size, size: h.Number + 1, busy: make(chan struct{}, max(2*runtime.GOMAXPROCS(0), 32))}
+	ld := &loader{tree: t, since: note.size, size: h.Number + 1, busy: make(chan struct{}, max(2*runtime.GOMAXPROCS(0), 32))}
 	var roots [2]*merkle.Node
 	if roots[filesRoot], err = ld.dir(rootDir, h.Files, old[filesRoot]); err != nil {
 		return nil, err
@@ -82,16 +82,16 @@ func (l *Ledger) loadTreeIn(files triestore.Paging, h *format.Header) (*triestor
 	if roots[registryRoot], err = ld.dir(registryDir, h.Registry, old[registryRoot]); err != nil {
 		return nil, err
 	}
-	return l.tries.Start(roots)
+	return t.tries.Start(roots)
 }
 
 // A loader makes the tree of a checkpoint, on every core, of an earlier one's image and of the layers since.
 // It reads nothing of a directory that has not changed, and all of the tree only if there is no image.
 type loader struct {
-	ledger      *Ledger
+	tree        *Tree
 	since, size uint64        // of the two checkpoints
 	busy        chan struct{} // a place for each goroutine
-	mu          sync.Mutex    // for the ledger's dirUsages
+	mu          sync.Mutex    // for the tree's dirUsages
 	// failure is a directory that could not be read, after which no more are tried. Pebble searches
 	// a rotten block for its flipped bit at every read, and one block can hold hundreds of directories.
 	failure atomic.Pointer[error]
@@ -122,12 +122,12 @@ func (ld *loader) dir(dir format.Stamp, want format.Hash, old triestore.Trie) (*
 	if err != nil {
 		return nil, err
 	}
-	n, err := ld.ledger.tries.Patch(room, patch.base, changes)
+	n, err := ld.tree.tries.Patch(room, patch.base, changes)
 	switch {
 	case err != nil:
 		return nil, err
 	case n.Hash() == want:
-		return ld.ledger.tries.Insert(n), nil
+		return ld.tree.tries.Insert(n), nil
 	case patch.base != triestore.Trie{}:
 		return nil, errImage
 	}
@@ -136,7 +136,7 @@ func (ld *loader) dir(dir format.Stamp, want format.Hash, old triestore.Trie) (*
 
 // wholeDir inserts a directory that takes only its subdirectories from the image.
 func (ld *loader) wholeDir(dir format.Stamp, want format.Hash, old triestore.Trie) (*merkle.Node, error) {
-	items, whole, err := ld.ledger.scanDir(dir, ld.size)
+	items, whole, err := ld.tree.db.scanDir(dir, ld.size)
 	if err != nil {
 		ld.failure.Store(new(err))
 		return nil, err
@@ -152,7 +152,7 @@ func (ld *loader) wholeDir(dir format.Stamp, want format.Hash, old triestore.Tri
 		for i := range changes {
 			leaves[i] = changes[i].Leaf
 		}
-		return ld.ledger.tries.Insert(hashed(room.Build(leaves, depth))), nil
+		return ld.tree.tries.Insert(hashed(room.Build(leaves, depth))), nil
 	}}
 	if err := items(trie.add); err != nil {
 		return nil, err
@@ -166,7 +166,7 @@ func (ld *loader) wholeDir(dir format.Stamp, want format.Hash, old triestore.Tri
 	case n.IsStub(): // it had one part
 		return n, nil
 	default:
-		return ld.ledger.tries.Insert(n), nil
+		return ld.tree.tries.Insert(n), nil
 	}
 }
 
@@ -185,7 +185,7 @@ func (ld *loader) read(dir format.Stamp, want format.Hash, old triestore.Trie) (
 		ld.setUsage(dir, dirUsage{})
 		return dirPatch{}, nil
 	case old != triestore.Trie{}:
-		items, stored, err := ld.ledger.readChanges(dir, ld.since, ld.size)
+		items, stored, err := ld.tree.db.readChanges(dir, ld.since, ld.size)
 		if err == nil {
 			err = ld.addUsage(dir, old, items, stored)
 		}
@@ -197,17 +197,17 @@ func (ld *loader) read(dir format.Stamp, want format.Hash, old triestore.Trie) (
 func (ld *loader) setUsage(dir format.Stamp, u dirUsage) {
 	ld.mu.Lock()
 	defer ld.mu.Unlock()
-	ld.ledger.dirUsages.update(dirUsages{dir: u})
+	ld.tree.dirUsages.update(dirUsages{dir: u})
 }
 
 func (ld *loader) addUsage(dir format.Stamp, old triestore.Trie, items []dirItem, stored int) error {
 	ld.mu.Lock()
-	u := ld.ledger.dirUsages[dir]
+	u := ld.tree.dirUsages[dir]
 	ld.mu.Unlock()
 	u.stored += stored
 	var record []byte
 	for _, item := range items {
-		before, err := ld.ledger.tries.Find(old, item.tag)
+		before, err := ld.tree.tries.Find(old, item.tag)
 		if err != nil {
 			return err
 		}
@@ -260,7 +260,7 @@ func (ld *loader) changes(room *merkle.Arena, items []dirItem, old triestore.Tri
 // subdir returns a directory's leaf, with its children inserted. The image may have it in a parent.
 func (ld *loader) subdir(leaf *merkle.Node, parent triestore.Trie) (*merkle.Node, error) {
 	value := new(merkle.Walk).Value(leaf)
-	old, err := ld.ledger.tries.Find(parent, leaf.Tag())
+	old, err := ld.tree.tries.Find(parent, leaf.Tag())
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func (s *story) amendBeyondAFrame() *ledger.Vouched {
 		s.catchUp(s.writer)
 	}
 	s.save(fx.Write("a", 1))
-	policy, head := s.writer.Policy.Hash, s.Head(s.Size())
+	policy, head := s.writer.Policy.Hash, s.History.Head(s.Size())
 	return s.Vouched(head.Size, team.VouchUnder(policy, 0, head), team.VouchUnder(policy, 1, head))
 }
 

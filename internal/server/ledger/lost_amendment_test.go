@@ -17,18 +17,18 @@ func (a *aging) joinWithoutAmendments(kept func(format.Amendment) format.Amendme
 	amendment := a.team.Amendment(a.client.Policy, 0, format.Edits{})
 	signed := a.client.SignCounted(format.Structure{Op: format.OpAmend, Amendment: amendment})
 	a.Order([]ledger.Entry{{Structure: signed.Structure, Grants: []format.Grant{{Device: 0, Key: 0}}}})
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	damaged := giverFunc(func(w io.Writer, r *ledger.Request) error {
 		if r.AsksForAmendments() {
 			return ledger.GiveNothing(w)
 		}
-		return a.Give(w, r)
+		return a.Giver.Give(w, r)
 	})
 	sources := from(append([]giver{damaged}, others...)...)
 	if kept != nil {
-		sources.SpareAmendments = slices.Values([]format.Amendment{a.team.Genesis.Amendment, kept(a.Amendments(1, 2)[0])})
+		sources.SpareAmendments = slices.Values([]format.Amendment{a.team.Genesis.Amendment, kept(a.History.Amendments(1, 2)[0])})
 	}
-	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.Target()), sources)
+	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.History.Target()), sources)
 	l.Close()
 	return err
 }

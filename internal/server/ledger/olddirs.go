@@ -25,7 +25,7 @@ const (
 
 // oldDirs is the source of directories as they were at a size.
 type oldDirs struct {
-	*Ledger
+	past      *Past
 	size      uint64
 	isRewound bool // that is no checkpoint: see rewind.go
 
@@ -57,19 +57,19 @@ func (b *boundedMap[V]) put(dir format.Stamp, v V, weight, most int) {
 }
 
 // viewOf completes a state that has only its vector and tally.
-func (l *Ledger) viewOf(h format.Header, s *state.State, disk *oldDirs) (_ *View, err error) {
+func (past *Past) viewOf(h format.Header, s *state.State, disk *oldDirs) (_ *View, err error) {
 	s.Files = merkle.Stub(h.Files, disk, uint64(rootDir))
 	s.Registry = merkle.Stub(h.Registry, disk, uint64(registryDir))
-	s.Policy, err = l.Policy(&h)
+	s.Policy, err = past.history.Policy(&h)
 	return &View{Header: h, State: s, isHuge: &disk.isHuge}, err
 }
 
 // reading calls use with what leads to the state.
 func (o *oldDirs) reading(use func(*rewind) error) error {
 	if o.isRewound {
-		return o.rewinding(o.size, use)
+		return o.past.rewinding(o.size, use)
 	}
-	return use(&rewind{Ledger: o.Ledger, size: o.size, checkpoint: o.size})
+	return use(&rewind{past: o.past, size: o.size, checkpoint: o.size})
 }
 
 func (o *oldDirs) items(dir format.Stamp) ([]dirItem, error) {
@@ -78,7 +78,7 @@ func (o *oldDirs) items(dir format.Stamp) ([]dirItem, error) {
 	}
 	var s listing
 	err := o.reading(func(r *rewind) (err error) {
-		s, err = o.readDirUpTo(dir, r.checkpoint, cmp.Or(o.options.hugeDirBytes, hugeDirBytes))
+		s, err = o.past.db.readDirUpTo(dir, r.checkpoint, cmp.Or(o.past.db.options.hugeDirBytes, hugeDirBytes))
 		if err != nil || !o.isRewound {
 			return err
 		}
@@ -169,11 +169,11 @@ func (o *oldDirs) open(stub *merkle.Node, dir format.Stamp, items []dirItem, dep
 // explain says why a directory does not match its hash.
 func (o *oldDirs) explain(err error) error {
 	if o.isRewound {
-		return o.mismatch(err)
+		return o.past.db.mismatch(err)
 	}
-	if checkpoint, _, _ := o.vectorBefore(o.size); checkpoint != o.size {
-		o.views.clear()
+	if checkpoint, _, _ := o.past.db.vectorBefore(o.size); checkpoint != o.size {
+		o.past.views.clear()
 		return errPruned
 	}
-	return o.fail(err)
+	return o.past.db.fail(err)
 }

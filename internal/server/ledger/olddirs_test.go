@@ -41,7 +41,7 @@ func hugeStory(t *testing.T) (s *story, sizes []uint64) {
 }
 
 func (s *story) readOld(size uint64) {
-	fx.Must(s.OldState(size, s.Size(), []format.Query{{Path: fx.Path("small")}}))
+	fx.Must(s.Archive().OldState(size, s.Size(), []format.Query{{Path: fx.Path("small")}}))
 }
 
 func TestOnlyTheLatestOldStatesKeepAHugeDirectoryInMemory(t *testing.T) {
@@ -118,7 +118,7 @@ func TestAHugeOldDirectoryGivesTheSameProofsAsAnyOther(t *testing.T) {
 		s.Restart()
 		for _, size := range sizes {
 			for _, asked := range [][]format.Query{queries, queries[:1], queries[1:2]} {
-				proofs = append(proofs, codec.Encode(fx.Must(s.OldState(size, s.Size(), asked)))...)
+				proofs = append(proofs, codec.Encode(fx.Must(s.Archive().OldState(size, s.Size(), asked)))...)
 			}
 		}
 		return proofs
@@ -145,14 +145,14 @@ func TestAHugeDirectoryThatIsPrunedDuringAReadIsNotTakenForDamage(t *testing.T) 
 	s, sizes, queries := layeredStory(t)
 	s.Options.TakeAllDirsForHuge(1000)
 	s.Restart()
-	fx.Must(s.OldState(sizes[0], s.Size(), queries[:1]))
-	view := fx.Must(s.View(sizes[0]))
+	fx.Must(s.Archive().OldState(sizes[0], s.Size(), queries[:1]))
+	view := fx.Must(s.Past.View(sizes[0]))
 	s.Limit(ledger.Limits{Horizon: s.Size()})
 	s.checkpoint()
-	fx.Must(s.Prune(nothing))
+	fx.Must(s.Pruner.Prune(nothing))
 	var w merkle.Walk
 	view.VisitAll(&w, queries)
-	if w.Err() == nil || s.Err() != nil {
-		t.Errorf("the read ends with %v, and the ledger with %v", w.Err(), s.Err())
+	if w.Err() == nil || s.Store.Err() != nil {
+		t.Errorf("the read ends with %v, and the ledger with %v", w.Err(), s.Store.Err())
 	}
 }

@@ -33,6 +33,19 @@ func (o Options) paging(name string) triestore.Paging {
 	return triestore.Paging{FS: o.disk(), Path: o.disk().PathJoin(o.Dir, name), Memory: memory}
 }
 
+// A Tree holds the recent versions of a ledger's tries. Halted and PageStats are safe for concurrent use.
+type Tree struct {
+	tries     triestore.Store // belongs to the goroutine that applies
+	dirUsages dirUsages       // of the last checkpoint's directories; belongs to whoever writes the next
+
+	db       *DB
+	flusher  flusher
+	dirCount atomic.Int64 // of dirUsages
+}
+
+// newTree returns an empty one, which is loaded from a database's layers.
+func newTree(db *DB) *Tree { return &Tree{db: db, dirUsages: dirUsages{}} }
+
 // An imageNote goes with the image of a checkpoint's tree.
 type imageNote struct {
 	size   uint64
@@ -79,70 +92,70 @@ type dueFlush struct {
 const maxImageAge = 5 * time.Minute
 
 // freezeTree begins a flush of the tip's tree, if one is wanted. Nothing may be applied meanwhile.
-func (l *Ledger) freezeTree() {
-	isFull := l.tries.WantsFlush() || l.flusher.awaited.Load()
-	isOld := l.PageStats().Bytes > 0 && time.Since(l.flusher.began) > maxImageAge
+func (t *Tree) freezeTree() {
+	isFull := t.tries.WantsFlush() || t.flusher.awaited.Load()
+	isOld := t.PageStats().Bytes > 0 && time.Since(t.flusher.began) > maxImageAge
 	if !isFull && !isOld {
 		return
 	}
-	flush := l.tries.Freeze()
-	l.flusher.hurry.Store(isFull && flush == nil)
+	flush := t.tries.Freeze()
+	t.flusher.hurry.Store(isFull && flush == nil)
 	if flush != nil {
-		l.flusher.began = time.Now()
-		l.flusher.due.Store(&dueFlush{Flush: flush})
+		t.flusher.began = time.Now()
+		t.flusher.due.Store(&dueFlush{Flush: flush})
 	}
 }
 
 // flushTree follows each checkpoint, and has the flush written that began with it, or that has failed.
-func (l *Ledger) flushTree(size uint64) {
-	l.dirCount.Store(int64(len(l.dirUsages)))
-	due := l.flusher.due.Swap(nil)
+func (t *Tree) flushTree(size uint64) {
+	t.dirCount.Store(int64(len(t.dirUsages)))
+	due := t.flusher.due.Swap(nil)
 	if due == nil {
 		return
 	}
 	if due.note == nil {
-		due.note = codec.Encode(&imageNote{size, l.dirUsages})
+		due.note = codec.Encode(&imageNote{size, t.dirUsages})
 	}
-	l.flusher.running.Go(func() {
-		logger, began := cmp.Or(l.options.Logger, slog.Default()), time.Now()
-		err := due.Write(due.note, l.flusher.pace())
-		l.flusher.failing.Store(err != nil)
+	t.flusher.running.Go(func() {
+		logger, began := cmp.Or(t.db.options.Logger, slog.Default()), time.Now()
+		err := due.Write(due.note, t.flusher.pace())
+		t.flusher.failing.Store(err != nil)
 		if err == nil {
 			logger.Debug("flushed the tree", "took", time.Since(began))
 		} else if !errors.Is(err, errClosing) {
 			logger.Error("cannot move the tree out of memory", "error", err)
-			l.flusher.due.Store(due)
+			t.flusher.due.Store(due)
 		}
 	})
 }
 
 // unflushedBytes returns how much of treeBytes is only waiting for a flush. Only the goroutine that applies may call it.
-func (l *Ledger) unflushedBytes() int {
-	if l.flusher.failing.Load() {
+func (t *Tree) unflushedBytes() int {
+	if t.flusher.failing.Load() {
 		return 0
 	}
-	return l.tries.Flushable()
+	return t.tries.Flushable()
 }
 
 // MakeRoom has the tree flushed, by way of a checkpoint, and waits until that has ended. The goroutine that
 // applies calls it when updates outrun the flushes. If it fails, no epoch is Unflushed until one has succeeded.
-func (l *Ledger) MakeRoom(checkpoint func() error) {
-	l.demandFlush(true)
-	defer l.demandFlush(false)
+func (s *Saver) MakeRoom(checkpoint func() error) {
+	s.tree.demandFlush(true)
+	defer s.tree.demandFlush(false)
 	err := checkpoint()
-	l.saving.Lock() // so that no other flush starts
-	defer l.saving.Unlock()
-	l.awaitFlush(err != nil)
+	s.saving.Lock() // so that no other flush starts
+	defer s.saving.Unlock()
+	s.tree.awaitFlush(err != nil)
 }
 
 // demandFlush says whether somebody waits for a flush. The next checkpoint then begins one, and it takes no rests.
-func (l *Ledger) demandFlush(isAwaited bool) { l.flusher.awaited.Store(isAwaited) }
+func (t *Tree) demandFlush(isAwaited bool) { t.flusher.awaited.Store(isAwaited) }
 
 // awaitFlush returns once none is being written. A flush whose checkpoint has failed counts as failed too.
-func (l *Ledger) awaitFlush(checkpointFailed bool) {
-	l.flusher.running.Wait()
+func (t *Tree) awaitFlush(checkpointFailed bool) {
+	t.flusher.running.Wait()
 	if checkpointFailed {
-		l.flusher.failing.Store(true)
+		t.flusher.failing.Store(true)
 	}
 }
 
@@ -167,37 +180,37 @@ func (f *flusher) pace() triestore.Pace {
 	}
 }
 
-func (l *Ledger) closeTree() error {
-	l.flusher.stopping.Store(true)
-	l.flusher.running.Wait()
-	return l.tries.Close()
+func (t *Tree) closeTree() error {
+	t.flusher.stopping.Store(true)
+	t.flusher.running.Wait()
+	return t.tries.Close()
 }
 
 // dropTree is closeTree for one that will not be opened again.
-func (l *Ledger) dropTree(name string) error {
-	files := l.options.paging(name)
-	return errors.Join(l.closeTree(), files.Remove())
+func (t *Tree) dropTree(name string) error {
+	files := t.db.options.paging(name)
+	return errors.Join(t.closeTree(), files.Remove())
 }
 
 // treeBytes returns the memory that the tree takes. Only the goroutine that applies may call it.
-func (l *Ledger) treeBytes() int {
+func (t *Tree) treeBytes() int {
 	const usageBytes = 64 // in a map, and in a note
-	return l.tries.Used() + usageBytes*int(l.dirCount.Load())
+	return t.tries.Used() + usageBytes*int(t.dirCount.Load())
 }
 
 // Halted reports whether the ledger has stopped applying entries: see ErrPages.
-func (l *Ledger) Halted() bool { return l.tries.Err() != nil }
+func (t *Tree) Halted() bool { return t.tries.Err() != nil }
 
 // PageStats describes the part of the tree that is on disk.
-func (l *Ledger) PageStats() triestore.PageStats { return l.tries.PageStats() }
+func (t *Tree) PageStats() triestore.PageStats { return t.tries.PageStats() }
 
 // Prefetch reads from disk what admitting a structure will look at, so that nobody does that under a lock.
 // It does not wait for what only applying it will need.
-func (l *Ledger) Prefetch(s *format.Structure) {
-	if l.PageStats().Bytes == 0 {
+func (wr *Writer) Prefetch(s *format.Structure) {
+	if wr.tree.PageStats().Bytes == 0 {
 		return
 	}
-	tip := l.Tip()
+	tip := wr.history.Tip()
 	paths := make([]format.Path, len(s.Update.Changes))
 	for i := range paths {
 		paths[i] = s.Update.Changes[i].Path

@@ -46,7 +46,7 @@ func BenchmarkPaging(b *testing.B) {
 		epochs, reads, scans, checkpoints []time.Duration
 		running                           sync.WaitGroup
 		mu                                sync.Mutex
-		pagesRead                         = s.PageStats().Reads
+		pagesRead                         = s.Tree.PageStats().Reads
 	)
 	ctx, stop := context.WithTimeout(b.Context(), time.Duration(*peakSeconds)*time.Second)
 	defer stop()
@@ -63,7 +63,7 @@ func BenchmarkPaging(b *testing.B) {
 		})
 	})
 	running.Go(func() { scans = repeat(ctx, 100, s.listSomeDir) })
-	running.Go(func() { checkpoints = repeat(ctx, 0.5, func() { s.Checkpoint(nothing) }) })
+	running.Go(func() { checkpoints = repeat(ctx, 0.5, func() { s.Saver.Checkpoint(nothing) }) })
 	const readers = 8
 	for range readers {
 		running.Go(func() {
@@ -75,7 +75,7 @@ func BenchmarkPaging(b *testing.B) {
 		})
 	}
 	running.Wait()
-	if stats := s.PageStats(); len(epochs) > 0 {
+	if stats := s.Tree.PageStats(); len(epochs) > 0 {
 		fmt.Printf("epochs: %s\nreads: %s\nscans: %s\n", percentiles(epochs), percentiles(reads), percentiles(scans))
 		fmt.Printf("the longest checkpoint: %v\n", slices.Max(checkpoints).Round(time.Millisecond))
 		fmt.Printf("%d MB of pages, %d read a second; %s\n", stats.Bytes/1e6, int(stats.Reads-pagesRead) / *peakSeconds, memory())
@@ -106,7 +106,7 @@ func (s *estate) listSomeDir() {
 	var w merkle.Walk
 	w.Record()
 	defer w.Release()
-	s.Tip().State.Visit(&w, &format.Query{Kind: format.List, Path: s.dirs[rand.IntN(len(s.dirs))], Limit: 1000})
+	s.History.Tip().State.Visit(&w, &format.Query{Kind: format.List, Path: s.dirs[rand.IntN(len(s.dirs))], Limit: 1000})
 }
 
 // uncache has the kernel forget what it has read of some of the ledger's files.

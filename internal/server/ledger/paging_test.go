@@ -38,7 +38,7 @@ func newPaged(t *testing.T, onRead func() error) *aging {
 		}
 		a.save(fx.Update(a.client.Policy, changes...), 0)
 	}
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	a.Restart() // as from a program that had no pages
 	a.AwaitFlush()
 	a.Restart()
@@ -48,10 +48,10 @@ func newPaged(t *testing.T, onRead func() error) *aging {
 func TestAStartReadsOnlyWhatHasChangedSinceTheLastFlush(t *testing.T) {
 	a := newPaged(t, nothing)
 	a.save(fx.Update(a.client.Policy, a.write("7/7"), fx.Do(format.Remove, "8/8")), 0)
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	want := a.files(a.Size())
 	a.Restart()
-	if s, memory := a.PageStats(), a.Tip().TreeBytes; s.Reads == 0 || s.Reads > 12 || s.Bytes < 400_000 || memory > 70<<10 {
+	if s, memory := a.Tree.PageStats(), a.History.Tip().TreeBytes; s.Reads == 0 || s.Reads > 12 || s.Bytes < 400_000 || memory > 70<<10 {
 		t.Errorf("it has %+v, and %d bytes in memory", s, memory)
 	}
 	if got := a.files(a.Size()); len(got) != 3999 || !maps.Equal(got, want) {
@@ -84,7 +84,7 @@ func TestAPagedTreeStaysWholeThroughFlushesAndRestarts(t *testing.T) {
 			if r.IntN(3) > 0 {
 				continue
 			}
-			fx.Must(0, a.Checkpoint(unpaced))
+			fx.Must(0, a.Saver.Checkpoint(unpaced))
 			if r.IntN(3) > 0 {
 				continue
 			}
@@ -108,20 +108,20 @@ func TestALedgerThatCannotReadAPageHaltsAndLosesNothing(t *testing.T) {
 		}
 		return nil
 	})
-	tip, index := a.Tip(), a.Durable()
+	tip, index := a.History.Tip(), a.History.Durable()
 	update := a.client.SignCounted(fx.Update(a.client.Policy, fx.Do(format.Remove, "3/3")))
 	items := []ledger.Item{{Entries: []ledger.Entry{{Structure: update.Structure}}}}
 	isBroken.Store(true)
-	made := a.Apply(index+1, items)
+	made := a.Writer.Apply(index+1, items)
 	isBroken.Store(false)
-	made = append(made, a.Apply(index+2, []ledger.Item{{}})...)
-	a.Skip(index + 3)
-	a.Checkpoint(unpaced)
-	if len(made) > 0 || a.Tip() != tip || a.Durable() != index || !errors.Is(a.Err(), ledger.ErrPages) {
-		t.Fatalf("it has made %d epochs, and stands at entry %d of %d: %v", len(made), a.Durable(), index, a.Err())
+	made = append(made, a.Writer.Apply(index+2, []ledger.Item{{}})...)
+	a.Writer.Skip(index + 3)
+	a.Saver.Checkpoint(unpaced)
+	if len(made) > 0 || a.History.Tip() != tip || a.History.Durable() != index || !errors.Is(a.Store.Err(), ledger.ErrPages) {
+		t.Fatalf("it has made %d epochs, and stands at entry %d of %d: %v", len(made), a.History.Durable(), index, a.Store.Err())
 	}
 	a.Restart()
-	if status := a.Apply(index+1, items)[0].Counted[0].Result.Status; status != format.OK || len(a.files(a.Size())) != 3999 {
+	if status := a.Writer.Apply(index+1, items)[0].Counted[0].Result.Status; status != format.OK || len(a.files(a.Size())) != 3999 {
 		t.Errorf("the removal ends with %v, and leaves %d files", status, len(a.files(a.Size())))
 	}
 }
@@ -137,14 +137,14 @@ func TestAReadThatWaitsForTheDiskHoldsUpNobodyElse(t *testing.T) {
 		return nil
 	})
 	hangs.Store(true)
-	tip := a.Tip()
+	tip := a.History.Tip()
 	go func() { found <- tip.Stat(a.write("1/1").Path) }()
 	<-hanging
 	for dir := range 20 {
 		if status := a.save(fx.Update(a.client.Policy, fx.Do(format.Remove, fmt.Sprint(dir, "/1"))), 0); status != format.OK {
 			t.Error(status)
 		}
-		fx.Must(0, a.Checkpoint(unpaced))
+		fx.Must(0, a.Saver.Checkpoint(unpaced))
 		a.AwaitFlush()
 	}
 	if files := len(a.files(a.Size())); files != 3980 {

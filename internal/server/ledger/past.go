@@ -25,14 +25,14 @@ func (a Archive) Trace(at, head uint64, path format.Path) (*proof.Trace, error) 
 	if err != nil {
 		return nil, err
 	}
-	number, err := a.lastChange(at, path, trail)
+	number, err := a.Past.lastChange(at, path, trail)
 	if err != nil {
 		return nil, err
 	}
-	t, horizon := &proof.Trace{Now: *now}, max(a.Horizon(), a.TracesFrom)
+	t, horizon := &proof.Trace{Now: *now}, max(a.Past.history.Horizon(), a.TracesFrom)
 	if number >= horizon {
-		e, err := a.Epoch(number)
-		past, pastErr := a.HeaderProof(number, head)
+		e, err := a.Past.Epoch(number)
+		past, pastErr := a.Past.HeaderProof(number, head)
 		if err = cmp.Or(err, pastErr); err != nil {
 			return nil, err
 		}
@@ -57,11 +57,11 @@ func (a Archive) Trace(at, head uint64, path format.Path) (*proof.Trace, error) 
 
 // lastChange returns the number of the last epoch that changed a trail, or 0 if
 // none that is still kept did.
-func (l *Ledger) lastChange(at uint64, path format.Path, trail state.PathVersions) (last uint64, err error) {
-	unreplayed := l.Lack().Unreplayed // first, as the indexes may be filled meanwhile
+func (past *Past) lastChange(at uint64, path format.Path, trail state.PathVersions) (last uint64, err error) {
+	unreplayed := past.history.Lack().Unreplayed // first, as the indexes may be filled meanwhile
 	isSure := trail.Child != nil
 	for _, version := range append(trail.Above, trail.Version()) {
-		number, err := l.epochOf(format.NewStamp(version.Device(), version.Counter(), 0))
+		number, err := past.epochOf(format.NewStamp(version.Device(), version.Counter(), 0))
 		if errors.Is(err, pebble.ErrNotFound) {
 			isSure = false
 		} else if err != nil {
@@ -70,14 +70,14 @@ func (l *Ledger) lastChange(at uint64, path format.Path, trail state.PathVersion
 		last = max(last, number)
 	}
 	if trail.Child == nil {
-		removed, err := l.lastRemoval(at, path)
+		removed, err := past.lastRemoval(at, path)
 		if err != nil {
 			return 0, err
 		}
 		last = max(last, removed)
 	}
 	if !isSure && unreplayed.overlap(Span{last + 1, at}) {
-		return 0, l.errWanted()
+		return 0, past.db.errWanted()
 	}
 	return last, nil
 }
@@ -113,8 +113,8 @@ func removalKey(path format.Path) []byte {
 
 // lastRemoval returns the last epoch before a size that removed a path or one
 // of its ancestors, or 0.
-func (l *Ledger) lastRemoval(at uint64, path format.Path) (last uint64, err error) {
-	unsaved := l.sinceCheckpoint()
+func (past *Past) lastRemoval(at uint64, path format.Path) (last uint64, err error) {
+	unsaved := past.history.sinceCheckpoint()
 	for _, e := range unsaved {
 		for i := range e.Counted {
 			for removed := range removals(&e.Counted[i]) {
@@ -124,7 +124,7 @@ func (l *Ledger) lastRemoval(at uint64, path format.Path) (last uint64, err erro
 			}
 		}
 	}
-	it, err := l.db.NewIter(prefixed(key(keyRemoval)))
+	it, err := past.db.Pebble.NewIter(prefixed(key(keyRemoval)))
 	if err != nil {
 		return 0, err
 	}
@@ -134,10 +134,10 @@ func (l *Ledger) lastRemoval(at uint64, path format.Path) (last uint64, err erro
 			last = max(last, lastNumber(it.Key()))
 		}
 	}
-	if err := it.Close(); err != nil || last >= l.savedBounds().chain.End() {
+	if err := it.Close(); err != nil || last >= past.history.savedBounds().chain.End() {
 		return last, err
 	}
-	inCold, err := l.lastColdRemoval(at, path)
+	inCold, err := past.lastColdRemoval(at, path)
 	return max(last, inCold), err
 }
 
@@ -162,17 +162,17 @@ func (a Archive) Compare(at [2]uint64, head uint64, dir format.Path, after *form
 
 // Records returns the epochs between two sizes that have not expired, or as
 // many of the last as suit one message.
-func (l *Ledger) Records(from, to, head uint64) (*proof.Records, error) {
-	r, first := &proof.Records{After: l.ConsistencyPath(to, head)}, to
-	from = max(from, l.Horizon())
+func (past *Past) Records(from, to, head uint64) (*proof.Records, error) {
+	r, first := &proof.Records{After: past.history.ConsistencyPath(to, head)}, to
+	from = max(from, past.history.Horizon())
 	for bytes := 0; first > from && len(r.Epochs) < proof.MaxEpochs && bytes < replyBytes; first-- {
-		e, err := l.Epoch(first - 1)
+		e, err := past.Epoch(first - 1)
 		if err != nil {
 			return nil, err
 		}
 		r.Epochs, bytes = append(r.Epochs, proof.Record{Header: e.Header, Counted: e.Counted}), bytes+sizeOf(e.Counted)
 	}
 	slices.Reverse(r.Epochs)
-	r.Before = l.Frontier(first)
+	r.Before = past.history.Frontier(first)
 	return r, nil
 }

@@ -41,7 +41,7 @@ func BenchmarkPeak(b *testing.B) {
 		made     []format.Path
 		applying time.Duration
 		storing  cost
-		first    = s.Tip().Size()
+		first    = s.History.Tip().Size()
 		size     = s.Settle().DiskSpaceUsage()
 	)
 	for second := 2; second <= *peakSeconds; second += 2 {
@@ -50,7 +50,7 @@ func BenchmarkPeak(b *testing.B) {
 			s.apply(entries...)
 			applying += time.Since(start)
 		}
-		storing.add(func() { s.Checkpoint(nothing); s.Settle() })
+		storing.add(func() { s.Saver.Checkpoint(nothing); s.Settle() })
 		if second%120 == 0 {
 			fmt.Printf("%4d s: %v, %s\n", second, storing, memory())
 		}
@@ -62,7 +62,7 @@ func BenchmarkPeak(b *testing.B) {
 	b.ReportMetric(storing.written/1e6/seconds, "written-MB/s")
 	b.ReportMetric((float64(m.DiskSpaceUsage())-float64(size))/1e6/seconds, "kept-MB/s")
 	if *peakExtras {
-		s.extras((first + s.Tip().Size()) / 2)
+		s.extras((first + s.History.Tip().Size()) / 2)
 	}
 }
 
@@ -96,13 +96,15 @@ func (s *estate) peakUpdate(made *[]format.Path) ledger.Entry {
 func (s *estate) extras(middle uint64) {
 	var reading, pruning cost
 	middle += 450
-	reading.add(func() { fx.Must(s.OldState(middle, s.Tip().Size(), []format.Query{{Path: s.some()}})) })
+	reading.add(func() {
+		fx.Must(s.Archive().OldState(middle, s.History.Tip().Size(), []format.Query{{Path: s.some()}}))
+	})
 	runtime.GC()
 	fmt.Printf("an old state: %v, %s\n", reading, memory())
 	s.index++
-	s.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: middle}}})
-	s.Checkpoint(nothing)
-	pruning.add(func() { fx.Must(s.Prune(nothing)); time.Sleep(10 * time.Second); s.Settle() }) // Pebble first weighs what was deleted
+	s.Writer.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: middle}}})
+	s.Saver.Checkpoint(nothing)
+	pruning.add(func() { fx.Must(s.Pruner.Prune(nothing)); time.Sleep(10 * time.Second); s.Settle() }) // Pebble first weighs what was deleted
 	fmt.Printf("pruning: %v, %d MB are left\n", pruning, s.Settle().DiskSpaceUsage()/1e6)
 }
 
@@ -161,7 +163,7 @@ func BenchmarkTenTimesThePeak(b *testing.B) {
 		items := s.crowdedEntry()
 		s.index++
 		before := threadCPU()
-		s.Apply(s.index, items)
+		s.Writer.Apply(s.index, items)
 		applying += threadCPU() - before
 	}
 	b.ReportMetric(applying.Seconds()/float64(*peakSeconds), "apply-cores")
@@ -178,7 +180,7 @@ func (s *estate) crowdedEntry() []ledger.Item {
 		for range 38 {
 			items[i].Pinned = append(items[i].Pinned, someDevice())
 		}
-		items[i].Releases = []format.Release{{Device: someDevice(), View: format.Head{Size: s.Tip().Size() - 1}}}
+		items[i].Releases = []format.Release{{Device: someDevice(), View: format.Head{Size: s.History.Tip().Size() - 1}}}
 		items[i].Prehash()
 	}
 	return items

@@ -125,10 +125,10 @@ func (o *pinOwners) pass(device format.DeviceID, seen uint64, unowned []uint64) 
 }
 
 // PinsOf returns the sizes that are pinned for a device, rising. The caller must not change them.
-func (l *Ledger) PinsOf(device format.DeviceID) []uint64 {
-	l.owners.mu.Lock()
-	defer l.owners.mu.Unlock()
-	return slices.Clip(l.owners.byDevice[device])
+func (wr *Writer) PinsOf(device format.DeviceID) []uint64 {
+	wr.owners.mu.Lock()
+	defer wr.owners.mu.Unlock()
+	return slices.Clip(wr.owners.byDevice[device])
 }
 
 // release applies one, unless it says nothing new or has no place.
@@ -147,7 +147,7 @@ func (b *epochBuilder) prepareEnding(items []Item, horizon uint64) func() state.
 		ending.Base = b.takeTickets(items, horizon)
 		ending.Tickets = b.Tickets.Root()
 		if b.pinning {
-			ending.Adds, ending.Drops = b.ledger.owners.advance(b.before, b.apply, b.Pinned)
+			ending.Adds, ending.Drops = b.owners.advance(b.before, b.apply, b.Pinned)
 			b.apply.Vector.Hash() // the pages keep their hashes
 			b.apply.Tally.Seen.Hash()
 		}

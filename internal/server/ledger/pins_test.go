@@ -23,30 +23,30 @@ type pinModel struct {
 
 // randomItem returns the item of the epoch after a ledger's tip, and notes what that does.
 func (m *pinModel) randomItem(r *rand.Rand, l *ledger.Ledger) (item ledger.Item) {
-	size := l.Tip().Size()
+	size := l.History.Tip().Size()
 	for range r.IntN(3) {
 		item.Pinned = append(item.Pinned, format.DeviceID(r.IntN(2)))
 	}
 	m.tickets[size+1] = item.Pinned
 	if device := r.IntN(8); device < 2 {
 		view := size - min(r.Uint64N(6), size-1)
-		item.Releases = []format.Release{{Device: format.DeviceID(device), View: l.Head(view)}}
+		item.Releases = []format.Release{{Device: format.DeviceID(device), View: l.History.Head(view)}}
 		m.seen[device] = max(m.seen[device], view)
 	}
 	return item
 }
 
 func (m *pinModel) listed(l *ledger.Ledger) (heads []format.Head) {
-	for size := range l.Tip().Size() {
+	for size := range l.History.Tip().Size() {
 		if slices.ContainsFunc(m.tickets[size], func(d format.DeviceID) bool { return m.seen[d] < size }) {
-			heads = append(heads, l.Head(size))
+			heads = append(heads, l.History.Head(size))
 		}
 	}
 	return heads
 }
 
 func listedPins(l *ledger.Ledger) []format.Head {
-	return slices.Collect(l.Tip().State.Tally.Pins.All())
+	return slices.Collect(l.History.Tip().State.Tally.Pins.All())
 }
 
 // A replica applies a log, whose entries have one item each.
@@ -63,16 +63,16 @@ func newReplica(t *testing.T) *replica {
 }
 
 func (r *replica) applyRest(log [][]byte) {
-	for size := r.Tip().Size(); size <= uint64(len(log)); size++ {
+	for size := r.History.Tip().Size(); size <= uint64(len(log)); size++ {
 		var item ledger.Item
 		fx.Must(0, codec.Decode(log[size-1], &item))
-		r.Apply(size, []ledger.Item{item})
+		r.Writer.Apply(size, []ledger.Item{item})
 	}
 }
 
 func (r *replica) catchUpWith(source *replica) {
-	fx.Must(0, source.Checkpoint(nothing))
-	l, _, err := catchUp(r.options, &team.Genesis, fx.Must(source.Target()), from(source))
+	fx.Must(0, source.Saver.Checkpoint(nothing))
+	l, _, err := catchUp(r.options, &team.Genesis, fx.Must(source.History.Target()), from(source))
 	r.Ledger = fx.Must(l, err)
 }
 
@@ -87,7 +87,7 @@ func TestPinsEndOnlyWithTheirOwnersHoweverALedgerGetsThem(t *testing.T) {
 		"restore": func(r, source *replica) {
 			var backup bytes.Buffer
 			r.options.FS = vfs.NewMem()
-			fx.Must(0, cmp.Or(source.Snapshot(&backup), ledger.Receive(r.options, &backup), ledger.Renumber(r.options, 1)))
+			fx.Must(0, cmp.Or(source.Store.Snapshot(&backup), ledger.Receive(r.options, &backup), ledger.Renumber(r.options, 1)))
 			r.Ledger = fx.Must(ledger.Open(r.options, &team.Genesis))
 		},
 	}
@@ -101,7 +101,7 @@ func TestPinsEndOnlyWithTheirOwnersHoweverALedgerGetsThem(t *testing.T) {
 					log = append(log, codec.Encode(new(model.randomItem(random, steady.Ledger))))
 					steady.applyRest(log)
 					if got, want := listedPins(steady.Ledger), model.listed(steady.Ledger); !slices.Equal(got, want) {
-						t.Fatalf("at size %d the pins are %v, want %v", steady.Tip().Size(), got, want)
+						t.Fatalf("at size %d the pins are %v, want %v", steady.History.Tip().Size(), got, want)
 					}
 				}
 			}
@@ -111,14 +111,14 @@ func TestPinsEndOnlyWithTheirOwnersHoweverALedgerGetsThem(t *testing.T) {
 				comeBack(r, steady)
 				grow()
 				r.applyRest(log)
-				if r.Tip().Header != steady.Tip().Header || r.Tip().PinCount != len(listedPins(r.Ledger)) {
-					t.Fatalf("at size %d it has the pins %v, want %v", r.Tip().Size(), listedPins(r.Ledger), listedPins(steady.Ledger))
+				if r.History.Tip().Header != steady.History.Tip().Header || r.History.Tip().PinCount != len(listedPins(r.Ledger)) {
+					t.Fatalf("at size %d it has the pins %v, want %v", r.History.Tip().Size(), listedPins(r.Ledger), listedPins(steady.Ledger))
 				}
-				fx.Must(0, cmp.Or(r.Checkpoint(nothing), steady.Checkpoint(nothing)))
+				fx.Must(0, cmp.Or(r.Saver.Checkpoint(nothing), steady.Saver.Checkpoint(nothing)))
 			}
 			backfill(r.Ledger, steady)
-			for size, head := uint64(1), r.Tip().Size(); size < head; size++ {
-				x := fx.Must(ledger.Archive{Ledger: r.Ledger}.Excerpt(size, size+1, head))
+			for size, head := uint64(1), r.History.Tip().Size(); size < head; size++ {
+				x := fx.Must(ledger.Archive{Past: r.Ledger.Past}.Excerpt(size, size+1, head))
 				if !x.Base.HasTally(x.Tally) || x.Epochs[0].Pins.Hash() != x.Epochs[0].Header.Releases {
 					t.Fatalf("epoch %d cannot be replayed", size)
 				}
@@ -133,10 +133,10 @@ func TestAPinWhoseOwnerIsLostStays(t *testing.T) {
 	log := slices.Repeat([][]byte{codec.Encode(&ledger.Item{Pinned: []format.DeviceID{1}})}, 3)
 	source.applyRest(log)
 	r.applyRest(log[:1])
-	fx.Must(0, source.Checkpoint(nothing))
-	fx.Must(r.CatchUp(fx.Must(source.Target()).WithoutOwners(), from(source)))
-	r.Apply(4, []ledger.Item{{Releases: []format.Release{{Device: 0, View: r.Head(4)}}}})
-	if got, want := listedPins(r.Ledger), []format.Head{r.Head(2), r.Head(3), r.Head(4)}; !slices.Equal(got, want) {
+	fx.Must(0, source.Saver.Checkpoint(nothing))
+	fx.Must(r.Taker.CatchUp(fx.Must(source.History.Target()).WithoutOwners(), from(source)))
+	r.Writer.Apply(4, []ledger.Item{{Releases: []format.Release{{Device: 0, View: r.History.Head(4)}}}})
+	if got, want := listedPins(r.Ledger), []format.Head{r.History.Head(2), r.History.Head(3), r.History.Head(4)}; !slices.Equal(got, want) {
 		t.Errorf("the pins are %v, want %v", got, want)
 	}
 }
@@ -146,13 +146,13 @@ func TestAnItemFromBeforePinsGivesTheHeaderThatItDid(t *testing.T) {
 	tickets := format.Hash{7}
 	old := append(tickets[:], 0, 0, 0) // no entries, no limits and no vote
 	r := newReplica(t)
-	want := r.Tip().Header
+	want := r.History.Tip().Header
 	want.Number, want.Tickets = 1, tickets
 	r.applyRest([][]byte{old, codec.Encode(new(ledger.Item)), old})
-	if got := fx.Must(r.Header(1)); got != want {
+	if got := fx.Must(r.Past.Header(1)); got != want {
 		t.Errorf("the header is %+v, want %+v", got, want)
 	}
-	if !fx.Must(r.Header(2)).Pinning || !r.Tip().Header.Pinning {
+	if !fx.Must(r.Past.Header(2)).Pinning || !r.History.Tip().Header.Pinning {
 		t.Error("a new item does not begin the new form, or an old one ends it")
 	}
 }
@@ -166,10 +166,10 @@ func TestABaseIsNeverFarBehindOrExpired(t *testing.T) {
 		}
 	}
 	horizon := s.Size() - 1
-	if s.Tip().Header.Base() >= horizon {
+	if s.History.Tip().Header.Base() >= horizon {
 		t.Fatal("the base has risen for no reason")
 	}
-	if s.Limit(ledger.Limits{Horizon: horizon}); s.Tip().Header.Base() < horizon {
+	if s.Limit(ledger.Limits{Horizon: horizon}); s.History.Tip().Header.Base() < horizon {
 		t.Error("reads are answered from a state that has expired")
 	}
 }

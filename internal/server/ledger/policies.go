@@ -24,8 +24,8 @@ const (
 )
 
 // policyNumber returns the number of the amendment with a hash.
-func (l *Ledger) policyNumber(h format.Hash) uint64 {
-	versions := l.Tip().State.Policy.Versions
+func (hist *History) policyNumber(h format.Hash) uint64 {
+	versions := hist.Tip().State.Policy.Versions
 	n := len(versions) - 1
 	for n > 0 && versions[n].Hash != h {
 		n--
@@ -34,17 +34,17 @@ func (l *Ledger) policyNumber(h format.Hash) uint64 {
 }
 
 // Policy returns the policy in force after an epoch.
-func (l *Ledger) Policy(h *format.Header) (*state.Policy, error) {
-	present := l.Tip().State.Policy
+func (hist *History) Policy(h *format.Header) (*state.Policy, error) {
+	present := hist.Tip().State.Policy
 	if present.Hash == h.Policy {
 		return present, nil
 	}
-	return l.policies.get(l.Amendments(0, present.Number+1), l.policyNumber(h.Policy))
+	return hist.policies.get(hist.Amendments(0, present.Number+1), hist.policyNumber(h.Policy))
 }
 
 // PolicyAt returns the policy in force at a size of the history. It needs no header.
-func (l *Ledger) PolicyAt(size uint64) (*state.Policy, error) {
-	return l.Policy(&format.Header{Policy: l.Tip().State.Policy.HashAt(size)})
+func (hist *History) PolicyAt(size uint64) (*state.Policy, error) {
+	return hist.Policy(&format.Header{Policy: hist.Tip().State.Policy.HashAt(size)})
 }
 
 // get returns the policy after the amendment with a number.

@@ -15,12 +15,12 @@ func TestOldPoliciesAreRightAndNotMadeAgain(t *testing.T) {
 	for range 70 {
 		a.save(format.Structure{Op: format.OpAmend, Amendment: a.team.Amendment(a.client.Policy, 0, format.Edits{})}, 0)
 		for _, number := range dice.Perm(int(a.Size())) {
-			h := fx.Must(a.Header(uint64(number)))
-			p := fx.Must(a.Policy(&h))
+			h := fx.Must(a.Past.Header(uint64(number)))
+			p := fx.Must(a.History.Policy(&h))
 			if p.Hash != h.Policy {
 				t.Fatalf("epoch %d got policy %d", number, p.Number)
 			}
-			if fx.Must(a.Policy(&h)) != p {
+			if fx.Must(a.History.Policy(&h)) != p {
 				t.Fatalf("policy %d was made again", p.Number)
 			}
 		}

@@ -62,13 +62,13 @@ func (a *aging) write(path string) format.Change {
 }
 
 func (a *aging) prune() {
-	fixture.Must(0, a.Checkpoint(unpaced))
-	fixture.Must(a.Prune(unpaced))
+	fixture.Must(0, a.Saver.Checkpoint(unpaced))
+	fixture.Must(a.Pruner.Prune(unpaced))
 }
 
 func (a *aging) live() map[format.Hash]bool {
 	live := map[format.Hash]bool{}
-	fixture.Must(0, a.Contents(0, unpaced, func(h format.Hash, _ uint8) error {
+	fixture.Must(0, a.Lister.Contents(0, unpaced, func(h format.Hash, _ uint8) error {
 		live[h] = true
 		return nil
 	}))
@@ -77,7 +77,7 @@ func (a *aging) live() map[format.Hash]bool {
 
 // files reads all of a state, and returns its files' blocks.
 func (a *aging) files(size uint64) map[format.Hash]bool {
-	v, err := a.View(size)
+	v, err := a.Past.View(size)
 	if err != nil {
 		a.t.Fatalf("size %d: %v", size, err)
 	}
@@ -120,18 +120,18 @@ func TestPruningKeepsWhatIsRetained(t *testing.T) {
 		for range 300 {
 			switch n := r.IntN(30); {
 			case n < 4:
-				fixture.Must(0, a.Checkpoint(unpaced))
+				fixture.Must(0, a.Saver.Checkpoint(unpaced))
 			case n < 5:
-				a.snapshot(uint32(r.IntN(min(len(a.client.Policy.Snapshots)+1, 3))), uint64(r.IntN(2))*(a.Horizon()+r.Uint64N(a.Size()-a.Horizon()+1)))
+				a.snapshot(uint32(r.IntN(min(len(a.client.Policy.Snapshots)+1, 3))), uint64(r.IntN(2))*(a.History.Horizon()+r.Uint64N(a.Size()-a.History.Horizon()+1)))
 			case n < 7:
-				a.limit(ledger.Limits{Horizon: a.Horizon() + r.Uint64N(a.Size()-a.Horizon()+1)})
+				a.limit(ledger.Limits{Horizon: a.History.Horizon() + r.Uint64N(a.Size()-a.History.Horizon()+1)})
 				a.prune()
 				a.Restart() // or the states would still be in memory
 				a.checkKept(was, heads)
 			default:
 				a.save(fixture.Update(a.client.Policy, a.randomChange(r)), 0)
 			}
-			was[a.Size()], heads[a.Size()] = a.files(a.Size()), a.Head(a.Size())
+			was[a.Size()], heads[a.Size()] = a.files(a.Size()), a.History.Head(a.Size())
 		}
 	}
 }
@@ -139,11 +139,11 @@ func TestPruningKeepsWhatIsRetained(t *testing.T) {
 func (a *aging) checkKept(was map[uint64]map[format.Hash]bool, heads map[uint64]format.Head) {
 	live := a.live()
 	for size, want := range was {
-		if !a.Contains(heads[size]) {
+		if !a.History.Contains(heads[size]) {
 			a.t.Fatalf("the head of size %d is no longer known", size)
 		}
-		if size < a.Horizon() && !a.client.Policy.IsSnapshot(size) {
-			if _, err := a.OldState(size, a.Size(), nil); !errors.Is(err, ledger.ErrExpired) {
+		if size < a.History.Horizon() && !a.client.Policy.IsSnapshot(size) {
+			if _, err := a.Archive().OldState(size, a.Size(), nil); !errors.Is(err, ledger.ErrExpired) {
 				a.t.Fatalf("size %d is before the horizon, and gave %v", size, err)
 			}
 			continue
@@ -185,22 +185,22 @@ func TestOnlyTheHistorysHashesGrow(t *testing.T) {
 				a.save(fixture.Update(a.client.Policy, a.write(name)), 0)
 			}
 			if i%4 == 0 {
-				fixture.Must(0, a.Checkpoint(unpaced))
+				fixture.Must(0, a.Saver.Checkpoint(unpaced))
 			}
 		}
 		a.prune()
 		a.limit(ledger.Limits{Horizon: a.Size()})
 		a.prune()
 		a.prune()
-		fixture.Must(0, a.Snapshot(&sizes[round]))
+		fixture.Must(0, a.Store.Snapshot(&sizes[round]))
 	}
 	perEpoch := (sizes[2] - sizes[1]) / epochs
 	if t.Logf("%d bytes stay for each epoch", perEpoch); perEpoch > 60 || len(a.live()) > 5 {
 		t.Errorf("that is too much, or %d live blocks are", len(a.live()))
 	}
-	head := a.Head(77)
-	if a.Restart(); a.Head(77) != head || a.Err() != nil {
-		t.Errorf("an old head has changed: %v", a.Err())
+	head := a.History.Head(77)
+	if a.Restart(); a.History.Head(77) != head || a.Store.Err() != nil {
+		t.Errorf("an old head has changed: %v", a.Store.Err())
 	}
 }
 
@@ -247,12 +247,12 @@ func TestAHeadThatWasOnlyShownOutlivesItsHeader(t *testing.T) {
 	for range 4 {
 		s.Order(nil)
 	}
-	fixture.Must(0, s.Checkpoint(unpaced))
+	fixture.Must(0, s.Saver.Checkpoint(unpaced))
 	s.Limit(ledger.Limits{Horizon: s.Size()})
-	fixture.Must(0, s.Checkpoint(unpaced))
-	fixture.Must(s.Prune(unpaced))
+	fixture.Must(0, s.Saver.Checkpoint(unpaced))
+	fixture.Must(s.Pruner.Prune(unpaced))
 	s.Restart()
-	head := s.Head(s.Size())
+	head := s.History.Head(s.Size())
 	jump := s.Vouched(head.Size, team.Vouch(0, head), team.Vouch(1, head))
 	if _, err := forked.Accept(s.Answer(forked, jump, head.Size, nil)); err == nil {
 		t.Error("a device that was shown another branch went on")

@@ -1,16 +1,16 @@
 package ledger
 
 // WarmCheckpoint returns the last checkpoint at or before a size, if that is warm and has not expired.
-func (l *Ledger) WarmCheckpoint(size uint64) (checkpoint uint64, ok bool) {
-	limits := l.Limits()
-	checkpoint, _, err := l.vectorBefore(size)
+func (l *Lister) WarmCheckpoint(size uint64) (checkpoint uint64, ok bool) {
+	limits := l.history.Limits()
+	checkpoint, _, err := l.db.vectorBefore(size)
 	return checkpoint, err == nil && checkpoint >= limits.servedWarmFrom()
 }
 
 // ContentsSince visits the files, scratch ones too, of every state from a WarmCheckpoint to the last checkpoint. It may not run beside Prune.
-func (l *Ledger) ContentsSince(checkpoint uint64, pace func() error, visit ContentFunc) error {
+func (l *Lister) ContentsSince(checkpoint uint64, pace func() error, visit ContentFunc) error {
 	visit = l.unlessPurged(visit)
-	if err := l.visitFiles([]uint64{checkpoint, l.Saved()}, checkpoint, pace, visit); err != nil {
+	if err := l.visitFiles([]uint64{checkpoint, l.history.Saved()}, checkpoint, pace, visit); err != nil {
 		return err
 	}
 	return l.written(func(size uint64) bool { return size > checkpoint }, checkpoint, pace, visit)

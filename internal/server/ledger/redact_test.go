@@ -23,13 +23,13 @@ func TestNobodyIsShownTheChangesOfAVoidUpdate(t *testing.T) {
 	s.OrderOps(admin.SignCounted(format.Structure{Op: format.OpAmend, Amendment: rotation}), stale)
 
 	check := func(when string) {
-		twin := fx.Must(s.Reply(&ledger.Cursor{Device: 1, Size: s.Size()}, ledger.Plan{Saves: []ledger.Save{{Counter: 1}}, Builder: ledger.NewProofBuilder()}))
+		twin := fx.Must(s.Replier.Reply(&ledger.Cursor{Device: 1, Size: s.Size()}, ledger.Plan{Saves: []ledger.Save{{Counter: 1}}, Builder: ledger.NewProofBuilder()}))
 		if twin.Latest == nil {
 			t.Fatal("another copy of the device is not shown its latest structure")
 		}
 		for what, shown := range map[string]codec.Value{
 			"a replay":   s.Answer(team.Client(2), nil, s.Size(), nil),
-			"records":    fx.Must(s.Records(1, s.Size(), s.Size())),
+			"records":    fx.Must(s.Past.Records(1, s.Size(), s.Size())),
 			"the latest": twin,
 		} {
 			if bytes.Contains(codec.Encode(shown), write.Name) {
@@ -38,7 +38,7 @@ func TestNobodyIsShownTheChangesOfAVoidUpdate(t *testing.T) {
 		}
 	}
 	check("in memory")
-	if err := s.Checkpoint(func() error { return nil }); err != nil {
+	if err := s.Saver.Checkpoint(func() error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	s.Restart()

@@ -20,35 +20,32 @@ type Remains struct {
 }
 
 // OpenRemains opens the ledger in a folder without its tree. With Options.Blocks, it gives its cold epochs too.
-func OpenRemains(o Options) (_ *Remains, err error) {
-	o.KnownDamaged = true
-	o.readOnly = true
-	o.FS = withoutOptionsFiles{o.disk()}
-	l := newLedger(o)
-	l.isRemains = true
-	l.db, err = openDB(o, func(err error) error { return err })
+func OpenRemains(o Options) (*Remains, error) {
+	db, err := openReadOnly(o)
 	if err != nil {
 		return nil, err
 	}
-	l.startEmpty()
-	l.loadWanted() // if that fails, the hashes tell what is not there
+	l := unloaded(db)
+	l.Giver.isRemains = true
+	l.History.startEmpty()
+	l.Store.loadWanted() // if that fails, the hashes tell what is not there
 	r := &Remains{stored: l}
 	var m meta
-	if l.get(key(keyMeta), &m) != nil || m.Size == 0 {
+	if l.Store.get(key(keyMeta), &m) != nil || m.Size == 0 {
 		return r, nil
 	}
 	if err := checkVersion(o, &m); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	t, unread := readTarget(l.db)
+	t, unread := readTarget(l.Store.Pebble)
 	var chain cold.Chain
 	if unread == nil && o.Blocks != nil {
 		chain = t.limits.chain
 	}
-	l.salvage(m.Size, chain)
+	l.History.salvage(m.Size, chain)
 	if unread == nil {
 		var known bool
-		if t.Head, known = l.storedHead(m.Size); known {
+		if t.Head, known = l.Giver.storedHead(m.Size); known {
 			r.target = t
 		}
 	}
@@ -56,19 +53,31 @@ func OpenRemains(o Options) (_ *Remains, err error) {
 }
 
 // startEmpty begins a history of which nothing is known.
-func (l *Ledger) startEmpty() {
-	l.saved = &Epoch{State: new(state.State)}
-	l.recent = []*Epoch{l.saved}
+func (hist *History) startEmpty() {
+	hist.saved = &Epoch{State: new(state.State)}
+	hist.recent = []*Epoch{hist.saved}
 }
 
 // salvage follows startEmpty, and takes whatever can be read of the checkpoint with a size.
-func (l *Ledger) salvage(size uint64, chain cold.Chain) {
-	l.saved.Header.Number = size - 1
-	if header, err := l.readHeader(size - 1); err == nil {
-		l.saved.Header = header
-		l.saved.State.Policy, _ = l.storedPolicy()
+func (hist *History) salvage(size uint64, chain cold.Chain) {
+	hist.saved.Header.Number = size - 1
+	if header, err := hist.db.readHeader(size - 1); err == nil {
+		hist.saved.Header = header
+		hist.saved.State.Policy, _ = hist.storedPolicy()
 	}
-	l.savedLimits.chain = chain
+	hist.savedLimits.chain = chain
+}
+
+// openReadOnly opens a database that may be damaged. Damage that Pebble finds fails only the read that meets it.
+func openReadOnly(o Options) (_ *DB, err error) {
+	o.KnownDamaged = true
+	o.readOnly = true
+	o.FS = withoutOptionsFiles{o.disk()}
+	db := newDB(o)
+	if db.Pebble, err = openDB(o, func(err error) error { return err }); err != nil {
+		return nil, err
+	}
+	return db, nil
 }
 
 // withoutOptionsFiles hides Pebble's record of its options. That holds no data, yet Pebble opens nothing if it is damaged.
@@ -80,15 +89,15 @@ func (d withoutOptionsFiles) List(dir string) ([]string, error) {
 }
 
 // storedPolicy returns the last policy of a ledger that has not been loaded.
-func (l *Ledger) storedPolicy() (*state.Policy, error) {
-	if err := l.loadAmendments(); err != nil {
+func (hist *History) storedPolicy() (*state.Policy, error) {
+	if err := hist.loadAmendments(); err != nil {
 		return nil, err
 	}
-	founding, err := state.GenesisPolicy(&l.amendments[0])
+	founding, err := state.GenesisPolicy(&hist.amendments[0])
 	if err != nil {
 		return nil, err
 	}
-	return founding.Amend(l.amendments[1:]...)
+	return founding.Amend(hist.amendments[1:]...)
 }
 
 // Target returns the last checkpoint.
@@ -100,7 +109,7 @@ func (r *Remains) Target() (*Target, error) {
 }
 
 // Give is that of a Ledger.
-func (r *Remains) Give(w io.Writer, request *Request) error { return r.stored.Give(w, request) }
+func (r *Remains) Give(w io.Writer, request *Request) error { return r.stored.Giver.Give(w, request) }
 
 // Close releases the disk.
 func (r *Remains) Close() error { return r.stored.Close() }

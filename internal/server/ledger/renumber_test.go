@@ -14,7 +14,7 @@ func TestAPartialLedgerIsWholeOnceALogStartsFromIt(t *testing.T) {
 	a.save(fx.Update(a.client.Policy, a.write("first")), 0)
 	away := a.behind(a.Size())
 	a.makeManyFiles("missed")
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	runs := 0
 	dying := giverFunc(func(w io.Writer, r *ledger.Request) error {
 		runs++
@@ -23,14 +23,14 @@ func TestAPartialLedgerIsWholeOnceALogStartsFromIt(t *testing.T) {
 		}
 		return miser{a.Ledger}.Give(w, r)
 	})
-	l, _, _ := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(dying))
-	head := l.Head(l.Tip().Size())
+	l, _, _ := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), from(dying))
+	head := l.History.Head(l.History.Tip().Size())
 	fx.Must(0, l.Close())
 	for index, wantPartial := range []bool{true, false} {
 		fx.Must(0, ledger.Renumber(away, uint64(index)))
 		l := fx.Must(ledger.Open(away, &a.team.Genesis))
-		if l.Partial() != wantPartial || l.Durable() != uint64(index) || !l.Contains(head) {
-			t.Errorf("at entry %d it has %d epochs, and is partial: %v", l.Durable(), l.Tip().Size(), l.Partial())
+		if l.History.Partial() != wantPartial || l.History.Durable() != uint64(index) || !l.History.Contains(head) {
+			t.Errorf("at entry %d it has %d epochs, and is partial: %v", l.History.Durable(), l.History.Tip().Size(), l.History.Partial())
 		}
 		fx.Must(0, l.Close())
 	}

@@ -138,17 +138,35 @@ type Fetch struct {
 	Freshen func() error
 }
 
-// A fetcher fills a ledger from sources.
+// A Taker brings a ledger what it lacks.
+type Taker struct {
+	db      *DB
+	history *History
+	past    *Past
+	writer  *Writer
+	saver   *Saver
+}
+
+// newTaker returns that of a ledger.
+func newTaker(db *DB, history *History, past *Past, writer *Writer, saver *Saver) *Taker {
+	return &Taker{db, history, past, writer, saver}
+}
+
+// A fetcher fills a ledger from sources, for one call of a Taker.
 type fetcher struct {
-	*Ledger
+	db      *DB
+	history *History
+	past    *Past
+	writer  *Writer
+	saver   *Saver
 	Fetch
 	unanswered bool                    // some source has failed, and might have had more
 	detached   map[format.Stamp]uint64 // at which checkpoint the present replay has detached each directory
 }
 
-func (l *Ledger) newFetcher(f Fetch) *fetcher {
+func (tk *Taker) newFetcher(f Fetch) *fetcher {
 	f.Sources = slices.Clone(f.Sources)
-	return &fetcher{Ledger: l, Fetch: f}
+	return &fetcher{db: tk.db, history: tk.history, past: tk.past, writer: tk.writer, saver: tk.saver, Fetch: f}
 }
 
 // errNotGiven means that the sources together have not given all of a piece.

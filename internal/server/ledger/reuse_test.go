@@ -19,13 +19,13 @@ func TestOldStatesLeaveMemoryAndAreStillProved(t *testing.T) {
 	for i := range 40 {
 		s.save(fx.Write(fmt.Sprint(i), 1))
 	}
-	old, path := s.Tip(), fx.Path("7")
+	old, path := s.History.Tip(), fx.Path("7")
 	size, page := old.Size(), []format.Query{{Kind: format.List, Limit: 5}, {Path: path}}
 	ask := func() string {
 		return fmt.Sprint(
 			s.readAt(size, page...),
-			codec.Encode(fx.Must(s.OldState(size, size, page))), codec.Encode(fx.Must(s.Replay(size-3))),
-			codec.Encode(fx.Must(s.Trace(size, size, path))), codec.Encode(fx.Must(s.Compare([2]uint64{size - 9, size}, size, nil, nil))),
+			codec.Encode(fx.Must(s.Archive().OldState(size, size, page))), codec.Encode(fx.Must(s.Past.Replay(size-3))),
+			codec.Encode(fx.Must(s.Archive().Trace(size, size, path))), codec.Encode(fx.Must(s.Archive().Compare([2]uint64{size - 9, size}, size, nil, nil))),
 		)
 	}
 	if old.Stat(path).Content.Size != 1 || old.Device(0).Last != s.writer.Last {

@@ -14,7 +14,7 @@ import (
 
 // A rewind leads back to an old state from a later checkpoint, through the undo logs in between.
 type rewind struct {
-	*Ledger
+	past       *Past
 	size       uint64 // of the state
 	checkpoint uint64
 	log        Span          // the checkpoint's, if it is needed
@@ -22,16 +22,16 @@ type rewind struct {
 }
 
 // rewinding calls use with the rewind to a size, and again if pruning has got in its way.
-func (l *Ledger) rewinding(size uint64, use func(*rewind) error) (err error) {
+func (past *Past) rewinding(size uint64, use func(*rewind) error) (err error) {
 	for range 3 {
-		h, _ := l.coldAt(size)
-		err = l.orSpared(h, size, func(h cold.History) error {
-			r, err := l.rewindThrough(h, size)
+		h, _ := past.coldAt(size)
+		err = past.orSpared(h, size, func(h cold.History) error {
+			r, err := past.rewindThrough(h, size)
 			if err != nil {
 				return err
 			}
 			err = use(r)
-			return cmp.Or(l.checkKept(r.checkpoint), err)
+			return cmp.Or(past.checkKept(r.checkpoint), err)
 		})
 		if !errors.Is(err, errPruned) {
 			break
@@ -40,17 +40,17 @@ func (l *Ledger) rewinding(size uint64, use func(*rewind) error) (err error) {
 	return err
 }
 
-func (l *Ledger) rewindThrough(h cold.History, size uint64) (_ *rewind, err error) {
-	r := &rewind{Ledger: l, size: size}
+func (past *Past) rewindThrough(h cold.History, size uint64) (_ *rewind, err error) {
+	r := &rewind{past: past, size: size}
 	warm := size
 	if h.Holds(size) {
 		r.cold = &h
 		warm = h.End()
 	}
-	if r.checkpoint, err = l.checkpointFrom(warm); err != nil || r.checkpoint == warm {
+	if r.checkpoint, err = past.db.checkpointFrom(warm); err != nil || r.checkpoint == warm {
 		return r, err
 	}
-	r.log, err = l.undoAround(warm)
+	r.log, err = past.undoAround(warm)
 	r.checkpoint = r.log.To
 	return r, err
 }
@@ -59,7 +59,7 @@ func (l *Ledger) rewindThrough(h cold.History, size uint64) (_ *rewind, err erro
 func (r *rewind) undo(keys cold.Keys, visit func(cold.Change) error) error {
 	var logs []cold.Records
 	if r.log.To > 0 {
-		logs = append(logs, r.storedUndo(r.log, keys))
+		logs = append(logs, r.past.storedUndo(r.log, keys))
 	}
 	if r.cold == nil {
 		return cold.Undo(cold.Interleave(logs...), r.size, visit)
@@ -94,7 +94,7 @@ func (r *rewind) layer(dir format.Stamp) (items []dirItem, err error) {
 }
 
 func (r *rewind) vector() (format.Vector, error) {
-	_, later, err := r.vectorBefore(r.checkpoint)
+	_, later, err := r.past.db.vectorBefore(r.checkpoint)
 	if err != nil {
 		return later, err
 	}
@@ -114,29 +114,29 @@ func (r *rewind) vector() (format.Vector, error) {
 
 // mismatch is the error for a part of a rewound state that does not match its hash. Another node
 // may have written the undo log, so that is no proof of damage here.
-func (l *Ledger) mismatch(err error) error {
-	return cmp.Or(l.Err(), fmt.Errorf("%w: %v", ErrLost, err))
+func (db *DB) mismatch(err error) error {
+	return cmp.Or(db.Err(), fmt.Errorf("%w: %v", ErrLost, err))
 }
 
 // rewoundView returns the state at a size, without a replay.
-func (l *Ledger) rewoundView(size uint64) (*View, error) {
-	h, err := l.Header(size - 1)
+func (past *Past) rewoundView(size uint64) (*View, error) {
+	h, err := past.Header(size - 1)
 	if err != nil {
 		return nil, err
 	}
 	s := new(state.State)
-	err = l.rewinding(size, func(r *rewind) (err error) {
+	err = past.rewinding(size, func(r *rewind) (err error) {
 		s.Vector, err = r.vector()
 		return err
 	})
 	if err == nil {
-		s.Tally, err = l.storedTallyAt(size)
+		s.Tally, err = past.storedTallyAt(size)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if !h.HasVector(s.Vector) || !h.HasTally(s.Tally) {
-		return nil, l.mismatch(errors.New("the vector or the tally does not match its header"))
+		return nil, past.db.mismatch(errors.New("the vector or the tally does not match its header"))
 	}
-	return l.viewOf(h, s, &oldDirs{Ledger: l, size: size, isRewound: true})
+	return past.viewOf(h, s, &oldDirs{past: past, size: size, isRewound: true})
 }

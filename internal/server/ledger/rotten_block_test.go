@@ -62,7 +62,7 @@ func TestALedgerStopsLoadingAtItsFirstRottenBlock(t *testing.T) {
 	for i := range 100 {
 		s.Order(nil, format.Hash{byte(i)})
 	}
-	fx.Must(0, errors.Join(s.Checkpoint(nothing), s.Close()))
+	fx.Must(0, errors.Join(s.Saver.Checkpoint(nothing), s.Close()))
 	fx.Must(ledger.Open(s.Options, &team.Genesis)).Close() // moves the records into tables
 	db := fx.Must(pebble.Open(s.Options.Dir, &pebble.Options{FS: s.Options.FS, ReadOnly: true}))
 	tables := slices.Concat(fx.Must(db.SSTables())...)
@@ -85,7 +85,7 @@ func TestALedgerStopsLoadingAtItsFirstRottenBlock(t *testing.T) {
 func TestALedgerThatIsKnownToBeDamagedGathersNoStatistics(t *testing.T) {
 	s := team.Server()
 	s.OrderOps(team.Client(0).SignCounted(fx.Update(team.Policy, fx.Write("f", 1))))
-	fx.Must(0, errors.Join(s.Checkpoint(nothing), s.Close()))
+	fx.Must(0, errors.Join(s.Saver.Checkpoint(nothing), s.Close()))
 	fx.Must(ledger.Open(s.Options, &team.Genesis)).Close() // moves the records into tables
 	o := ledger.Options{Dir: s.Options.Dir, FS: vfs.NewMem(), KnownDamaged: true}
 	fx.Must(vfs.Clone(s.Options.FS, o.FS, o.Dir, o.Dir))

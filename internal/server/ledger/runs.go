@@ -65,7 +65,7 @@ func (f *fetcher) take(r *run, kind byte, number uint64, value []byte) error {
 	case keyHeader:
 		var h format.Header
 		var leaf format.Hash
-		if err := f.get(key(keySubtree, 0, number), &leaf); err != nil {
+		if err := f.db.get(key(keySubtree, 0, number), &leaf); err != nil {
 			return err
 		}
 		if codec.Decode(value, &h) != nil || h.Leaf() != leaf {
@@ -110,7 +110,7 @@ func (r *run) inOrder() []*Epoch {
 // fetchHeader returns that of the state at a head. The epoch's structures may be lost.
 func (f *fetcher) fetchHeader(head format.Head) (format.Header, error) {
 	number := head.Size - 1
-	if h, err := f.Header(number); err == nil && number < f.Saved() {
+	if h, err := f.past.Header(number); err == nil && number < f.history.Saved() {
 		return h, nil
 	}
 	r, err := f.fetchRun(Span{number, head.Size}, head, 0)
@@ -123,17 +123,17 @@ func (f *fetcher) fetchHeader(head format.Head) (format.Header, error) {
 
 // applyAgain is step for a state in the ledger's tries. It completes e, which follows before.
 // After an error the tries are of no more use.
-func (l *Ledger) applyAgain(before, e *Epoch) error {
+func (wr *Writer) applyAgain(before, e *Epoch) error {
 	w := new(merkle.Walk)
 	w.Record()
 	defer w.Release()
-	apply, work := l.reapply(before.view(), w, e)
+	apply, work := wr.history.reapply(before.view(), w, e)
 	if err := w.Err(); err != nil {
 		return err
 	}
 	version := before.version
 	if len(e.Counted) > 0 {
-		version = l.tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry})
+		version = wr.tree.tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry})
 	}
 	if header, _ := apply.EndAs(&e.Header, &e.Pins); header != e.Header {
 		return fmt.Errorf("epoch %d does not lead to its header", e.Header.Number)

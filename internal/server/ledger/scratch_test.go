@@ -25,7 +25,7 @@ func testScratchFiles(t *testing.T, isCold, isLinkedOut bool) {
 		if status := a.save(s, 0); status != format.OK {
 			t.Fatal(status)
 		}
-		fixture.Must(0, a.Checkpoint(unpaced))
+		fixture.Must(0, a.Saver.Checkpoint(unpaced))
 		return a.Size()
 	}
 	update := func(c format.Change) (size uint64) { return save(fixture.Update(a.client.Policy, c)) }
@@ -45,7 +45,7 @@ func testScratchFiles(t *testing.T, isCold, isLinkedOut bool) {
 	}
 	isServed := func() bool {
 		found = false
-		fixture.Must(0, a.ServedContents(unpaced, look))
+		fixture.Must(0, a.Lister.ServedContents(unpaced, look))
 		return found
 	}
 
@@ -65,7 +65,7 @@ func testScratchFiles(t *testing.T, isCold, isLinkedOut bool) {
 	}
 	for from, want := range map[uint64]bool{0: true, before: true, written: true, removed: false} {
 		found = false
-		fixture.Must(0, a.Contents(from, unpaced, look))
+		fixture.Must(0, a.Lister.Contents(from, unpaced, look))
 		if found != (want || isLinkedOut) {
 			t.Errorf("written at %d and removed at %d, kept from %d on: %v", written, removed, from, found)
 		}

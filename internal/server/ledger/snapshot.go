@@ -39,9 +39,9 @@ func (w recordWriter) flush() error { return w.out.Flush() }
 func (w recordWriter) end() error { return cmp.Or(w.field(nil), w.out.Flush()) }
 
 // Snapshot writes every record, for a backup: the last checkpoint, and all the history that is here.
-func (l *Ledger) Snapshot(w io.Writer) error {
+func (db *DB) Snapshot(w io.Writer) error {
 	out := newRecordWriter(w)
-	disk := l.db.NewSnapshot()
+	disk := db.Pebble.NewSnapshot()
 	defer disk.Close()
 	if err := scan(disk, nil, out.put); err != nil {
 		return err
@@ -103,28 +103,28 @@ func readField(in *bufio.Reader, buf []byte) ([]byte, error) {
 // Renumber sets the index of the log that a received snapshot stands at, for a
 // log that starts anew. A Partial ledger stays so only at 0, which is no entry.
 func Renumber(o Options, index uint64) (err error) {
-	l := newLedger(o)
-	if l.db, err = openDB(o, l.fail); err != nil {
+	db, err := openStore(o)
+	if err != nil {
 		return err
 	}
 	var m meta
-	if err = l.get(key(keyMeta), &m); err == nil {
+	if err = db.get(key(keyMeta), &m); err == nil {
 		m.Index = index
-		b := l.newBatch()
+		b := db.newBatch()
 		b.Delete(key(keyLastEntry), nil)
 		if index > 0 {
 			b.Delete(key(keyPartial), nil)
 		}
-		l.dropGrantsFrom(b, m.Size)
+		db.dropGrantsFrom(b, m.Size)
 		err = b.commit(&m)
 	}
-	return cmp.Or(err, l.db.Close())
+	return cmp.Or(err, db.Pebble.Close())
 }
 
 // dropGrantsFrom deletes those that were fetched ahead of their epochs, which the new log may never bring.
 // It stops at any damage, as does whoever reads the grants, rather than keep the node from starting.
-func (l *Ledger) dropGrantsFrom(b *batch, size uint64) {
-	scan(l.db, key(keyGrant), func(rest, _ []byte) error {
+func (db *DB) dropGrantsFrom(b *batch, size uint64) {
+	scan(db.Pebble, key(keyGrant), func(rest, _ []byte) error {
 		k := append(key(keyGrant), rest...)
 		if number, known := grantEpoch(k); !known || number < size {
 			return nil

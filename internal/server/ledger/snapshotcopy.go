@@ -20,17 +20,17 @@ func (m *Limits) coldSnapshots(p *state.Policy) []uint64 {
 }
 
 // startOfCopy returns the checkpoint with which a cold state's copy begins, or nil if there is no whole one.
-func (l *Ledger) startOfCopy(size uint64) (*View, error) {
-	checkpoint, _, err := l.vectorBefore(size)
+func (past *Past) startOfCopy(size uint64) (*View, error) {
+	checkpoint, _, err := past.db.vectorBefore(size)
 	if err == nil {
-		_, err = l.readHeader(checkpoint - 1)
+		_, err = past.db.readHeader(checkpoint - 1)
 	}
 	for number := checkpoint; err == nil && number < size; number++ {
-		_, err = l.readEpoch(number)
+		_, err = past.db.readEpoch(number)
 	}
 	var start *View
 	if err == nil {
-		start, err = l.checkpointBefore(size)
+		start, err = past.checkpointBefore(size)
 	}
 	isJustPruned := err == nil && start.Header.Size() != checkpoint
 	if isJustPruned || isElsewhere(err) || errors.Is(err, ErrExpired) {
@@ -40,27 +40,27 @@ func (l *Ledger) startOfCopy(size uint64) (*View, error) {
 }
 
 // coldStart returns the state from which a replay leads to a cold one: the start of its copy, or else that state itself.
-func (l *Ledger) coldStart(size uint64) (*View, error) {
-	if l.Tip().State.Policy.IsSnapshot(size) {
-		if start, err := l.startOfCopy(size); err == nil && start != nil {
+func (past *Past) coldStart(size uint64) (*View, error) {
+	if past.history.Tip().State.Policy.IsSnapshot(size) {
+		if start, err := past.startOfCopy(size); err == nil && start != nil {
 			return start, nil
 		}
 	}
-	return l.rewoundView(size)
+	return past.rewoundView(size)
 }
 
-func (l *Ledger) hasCopy(size uint64) (bool, error) {
-	if spared := l.shared.copies.Load(); spared != nil && isAmong(*spared, size) {
+func (past *Past) hasCopy(size uint64) (bool, error) {
+	if spared := past.shared.copies.Load(); spared != nil && isAmong(*spared, size) {
 		return true, nil
 	}
-	start, err := l.startOfCopy(size)
+	start, err := past.startOfCopy(size)
 	return start != nil, err
 }
 
 // withCopies returns those of some cold snapshots that have a copy.
-func (l *Ledger) withCopies(sizes []uint64) (copied []uint64, _ error) {
+func (past *Past) withCopies(sizes []uint64) (copied []uint64, _ error) {
 	for _, size := range sizes {
-		has, err := l.hasCopy(size)
+		has, err := past.hasCopy(size)
 		if err != nil {
 			return nil, err
 		}

@@ -18,7 +18,7 @@ func TestSnapshotsAndSweepsOutlastAllOfColdHistory(t *testing.T) {
 		for range 12 {
 			c.work(false)
 			size := c.Size() - c.rand.Uint64N(3)
-			c.snapshot(c.rand.Uint32N(uint32(min(len(c.Tip().State.Policy.Snapshots), 5))+1), size)
+			c.snapshot(c.rand.Uint32N(uint32(min(len(c.History.Tip().State.Policy.Snapshots), 5))+1), size)
 			c.coolAll()
 		}
 		c.checkAnswers()
@@ -42,7 +42,7 @@ func TestSnapshotsOfColdStatesOutlastAllOfColdHistory(t *testing.T) {
 		for range 12 {
 			c.work(false)
 			c.coolAll()
-			c.snapshot(c.rand.Uint32N(uint32(min(len(c.Tip().State.Policy.Snapshots), 5))+1), 1+c.rand.Uint64N(c.Size()))
+			c.snapshot(c.rand.Uint32N(uint32(min(len(c.History.Tip().State.Policy.Snapshots), 5))+1), 1+c.rand.Uint64N(c.Size()))
 		}
 		c.work(false)
 		c.limit(ledger.Limits{Horizon: c.Size()})
@@ -55,7 +55,7 @@ func TestSnapshotsOfColdStatesOutlastAllOfColdHistory(t *testing.T) {
 		c.Restart()
 		c.checkSnapshots(twin)
 
-		for id := range c.Tip().State.Policy.Snapshots {
+		for id := range c.History.Tip().State.Policy.Snapshots {
 			c.snapshot(uint32(id), 0)
 		}
 		c.work(false)
@@ -68,7 +68,7 @@ func TestSnapshotsOfColdStatesOutlastAllOfColdHistory(t *testing.T) {
 func (c *cooler) checkSnapshots(twin *fx.Server) {
 	c.prune()
 	live := c.live()
-	for _, s := range c.Tip().State.Policy.Snapshots {
+	for _, s := range c.History.Tip().State.Policy.Snapshots {
 		if s.Size == 0 {
 			continue
 		}
@@ -91,7 +91,7 @@ func TestLostHistoryDoesNotStopSweeps(t *testing.T) {
 	c.update(c.write("a"))
 	c.coolAll()
 	clear(c.blockStore.blocks)
-	if err := c.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); errors.Is(err, ledger.ErrLost) {
+	if err := c.Lister.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); errors.Is(err, ledger.ErrLost) {
 		openbug.Shown(t, "a sweep gives up: %v", err)
 	} else if err != nil {
 		t.Fatal(err)
@@ -108,7 +108,7 @@ func TestASweepSparesTheFilesThatOnlyLostHistoryNames(t *testing.T) {
 	pack := maps.Clone(c.blockStore.blocks)
 	clear(c.blockStore.blocks)
 	live := map[format.Hash]bool{}
-	err := c.Contents(0, unpaced, func(h format.Hash, _ uint8) error {
+	err := c.Lister.Contents(0, unpaced, func(h format.Hash, _ uint8) error {
 		live[h] = true
 		return nil
 	})
@@ -132,12 +132,12 @@ func TestASnapshotOutlastsARunThatIsLostBeforeItHasSpares(t *testing.T) {
 	c.snapshot(0, size)
 	c.coolAll()
 	c.update(c.write("a"))
-	fx.Must(0, c.Checkpoint(unpaced))
+	fx.Must(0, c.Saver.Checkpoint(unpaced))
 	c.cool(c.Size())
-	fx.Must(0, c.Checkpoint(unpaced))
+	fx.Must(0, c.Saver.Checkpoint(unpaced))
 	clear(c.blockStore.blocks)
 	c.Restart()
-	if _, err := c.View(size); err != nil {
+	if _, err := c.Past.View(size); err != nil {
 		t.Errorf("the snapshot gives: %v", err)
 	}
 }
@@ -156,7 +156,7 @@ func (c *cooler) loseUnsparedRuns() (size uint64, lost map[format.Hash][]byte) {
 		c.cool(c.Size())
 	}
 	c.limit(ledger.Limits{Horizon: c.Size()})
-	fx.Must(0, c.Checkpoint(unpaced))
+	fx.Must(0, c.Saver.Checkpoint(unpaced))
 	lost = maps.Clone(c.blockStore.blocks)
 	clear(c.blockStore.blocks)
 	c.Restart()
@@ -169,7 +169,7 @@ func TestPruningWaitsForTheSparesOfASnapshot(t *testing.T) {
 		w.Options.HasRoomForSpares = func() bool { return hasRoom }
 		c := newCooler(w)
 		size, lost := c.loseUnsparedRuns()
-		_, refusal := c.Prune(unpaced)
+		_, refusal := c.Pruner.Prune(unpaced)
 		twin := c.Fork(c.Size())
 		defer twin.Close()
 		c.Restart()
@@ -189,7 +189,7 @@ func TestPruningWaitsForTheSparesOfASnapshot(t *testing.T) {
 			c.Restart()
 			c.checkSnapshots(twin)
 		}
-		if c.prune(); c.HasCooled() {
+		if c.prune(); c.Pruner.HasCooled() {
 			c.t.Error("pruning still waits")
 		}
 	})

@@ -18,22 +18,22 @@ func TestEpochsThatHaveExpiredElsewhereAreNotCalledLost(t *testing.T) {
 			a := newAging(t)
 			for range 3 {
 				a.save(fx.Update(a.client.Policy, a.write("file")), 0)
-				fx.Must(0, a.Checkpoint(unpaced))
+				fx.Must(0, a.Saver.Checkpoint(unpaced))
 			}
 			limits := ledger.Limits{Horizon: a.Size()}
 			other := a.Fork(a.Size())
 			defer other.Close()
-			a.goOnWith(fx.Must(a.Target()), a.Ledger)
-			fx.Must(0, other.Checkpoint(unpaced))
+			a.goOnWith(fx.Must(a.History.Target()), a.Ledger)
+			fx.Must(0, other.Saver.Checkpoint(unpaced))
 			other.Limit(limits)
-			fx.Must(0, other.Checkpoint(unpaced))
-			fx.Must(other.Prune(unpaced))
+			fx.Must(0, other.Saver.Checkpoint(unpaced))
+			fx.Must(other.Pruner.Prune(unpaced))
 
 			fetch := from(other.Ledger)
 			fetch.Freshen = func() error { return catchUp(a, limits) }
-			fx.Must(0, a.Backfill(fetch, func() {}))
-			if a.Lack().IsZero() || a.Sought() {
-				t.Errorf("it lacks %q, and calls that lost: %v", a.Lack(), a.Sought())
+			fx.Must(0, a.Taker.Backfill(fetch, func() {}))
+			if a.History.Lack().IsZero() || a.Store.Sought() {
+				t.Errorf("it lacks %q, and calls that lost: %v", a.History.Lack(), a.Store.Sought())
 			}
 		})
 	}

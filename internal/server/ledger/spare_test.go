@@ -17,11 +17,11 @@ func TestTheStatesThatSpotChecksAskForOutlastManySmallSaves(t *testing.T) {
 		"no spare memory":  {1000, 60_000, 60_000, 0, false},
 		"older than those": {3000, 60_000, 60_000, 100_000, false},
 	} {
-		l := &Ledger{recent: []*Epoch{{Header: format.Header{Number: c.epochs}}}, weight: c.weight, epochByStamp: map[format.Stamp]uint64{}}
+		hist := &History{recent: []*Epoch{{Header: format.Header{Number: c.epochs}}}, weight: c.weight, epochByStamp: map[format.Stamp]uint64{}}
 		for i := range c.structures {
-			l.epochByStamp[format.Stamp(i)] = 0
+			hist.epochByStamp[format.Stamp(i)] = 0
 		}
-		if l.tooManyFull(c.spare) == c.stay {
+		if hist.tooManyFull(c.spare) == c.stay {
 			t.Errorf("%s: staying should be %v", name, c.stay)
 		}
 	}

@@ -25,8 +25,8 @@ import (
 func spareKey(h format.Hash) []byte { return append(key(keySpare), h[:]...) }
 
 // spare returns nil unless there is a good one.
-func (l *Ledger) spare(h format.Hash) []byte {
-	block, closer, err := l.db.Get(spareKey(h))
+func (db *DB) spare(h format.Hash) []byte {
+	block, closer, err := db.Pebble.Get(spareKey(h))
 	if err != nil {
 		return nil
 	}
@@ -38,65 +38,65 @@ func (l *Ledger) spare(h format.Hash) []byte {
 }
 
 // blocks is Options.Blocks with the spares before it.
-func (l *Ledger) blocks() BlockFunc {
-	if l.options.Blocks == nil {
+func (db *DB) blocks() BlockFunc {
+	if db.options.Blocks == nil {
 		return nil
 	}
 	return func(h format.Hash) ([]byte, error) {
-		if block := l.spare(h); block != nil {
+		if block := db.spare(h); block != nil {
 			return block, nil
 		}
-		return l.options.Blocks(h)
+		return db.options.Blocks(h)
 	}
 }
 
 // sparedChain returns the last chain whose spares were complete, from the oldest snapshot that needed them. It may be empty.
-func (l *Ledger) sparedChain() cold.Chain {
+func (db *DB) sparedChain() cold.Chain {
 	var chain cold.Chain
-	if read(l.db, key(keySparedChain), &chain) != nil {
+	if read(db.Pebble, key(keySparedChain), &chain) != nil {
 		return nil
 	}
 	return chain
 }
 
 // orSpared calls use with some history that holds a state. If a block of that is gone, it tries the spared chain.
-func (l *Ledger) orSpared(h cold.History, size uint64, use func(cold.History) error) error {
+func (past *Past) orSpared(h cold.History, size uint64, use func(cold.History) error) error {
 	err := use(h)
 	if !errors.Is(err, ErrLost) && !errors.Is(err, errPruned) {
 		return err
 	}
-	if h.Chain = l.sparedChain(); h.Holds(size) && use(h) == nil {
+	if h.Chain = past.db.sparedChain(); h.Holds(size) && use(h) == nil {
 		return nil
 	}
 	return err
 }
 
 // secureSnapshots renews the spares of some cold ones. If it fails, they still need the warm history.
-func (l *Ledger) secureSnapshots(chain cold.Chain, uncopied []uint64, pace func() error) error {
-	if l.options.HasRoomForSpares == nil {
+func (pr *Pruner) secureSnapshots(chain cold.Chain, uncopied []uint64, pace func() error) error {
+	if pr.db.options.HasRoomForSpares == nil {
 		return nil
 	}
-	err := l.renewSpares(chain, uncopied, pace)
+	err := pr.renewSpares(chain, uncopied, pace)
 	if err == nil {
 		return nil
 	}
-	spared := l.sparedChain()
+	spared := pr.db.sparedChain()
 	needsWarmHistory := spared.End() < chain.End() && slices.ContainsFunc(uncopied, spared.Holds)
-	if needsWarmHistory && l.options.HasRoomForSpares() {
+	if needsWarmHistory && pr.db.options.HasRoomForSpares() {
 		return fmt.Errorf("a snapshot needs this node's history until it has spares of the cold history in its place; "+
 			"if a block stays lost, copy out and remove the snapshots at epochs %v: %w", uncopied, err)
 	}
-	cmp.Or(l.options.Logger, slog.Default()).Warn("this node lacks spares of the cold history that a snapshot rests on", "error", err)
+	cmp.Or(pr.db.options.Logger, slog.Default()).Warn("this node lacks spares of the cold history that a snapshot rests on", "error", err)
 	if needsWarmHistory { // which must now make room
-		return l.db.Delete(key(keySparedChain), pebble.NoSync)
+		return pr.db.Pebble.Delete(key(keySparedChain), pebble.NoSync)
 	}
 	return nil
 }
 
 // renewSpares fetches those that are lacking, notes the chain as spared, and then deletes those that no snapshot needs.
-func (l *Ledger) renewSpares(chain cold.Chain, uncopied []uint64, pace func() error) error {
+func (pr *Pruner) renewSpares(chain cold.Chain, uncopied []uint64, pace func() error) error {
 	walk := cold.Walk{
-		History:  cold.History{Chain: chain, Source: unpacking(l.blocks())},
+		History:  cold.History{Chain: chain, Source: unpacking(pr.db.blocks())},
 		Retained: cold.Retained{Horizon: chain.End(), Snapshots: uncopied},
 	}
 	needed := map[string]bool{}
@@ -104,9 +104,9 @@ func (l *Ledger) renewSpares(chain cold.Chain, uncopied []uint64, pace func() er
 	walk.Block = func(h format.Hash) error {
 		needed[string(h[:])] = true
 		switch {
-		case l.spare(h) != nil:
-		case l.options.HasRoomForSpares():
-			return cmp.Or(l.fetchSpare(h), pace())
+		case pr.db.spare(h) != nil:
+		case pr.db.options.HasRoomForSpares():
+			return cmp.Or(pr.db.fetchSpare(h), pace())
 		default:
 			lacksRoom = syscall.ENOSPC
 		}
@@ -115,24 +115,24 @@ func (l *Ledger) renewSpares(chain cold.Chain, uncopied []uint64, pace func() er
 	if err := walk.All(); err != nil {
 		return err
 	}
-	if spared := chain.Trimmed(walk.Retained); lacksRoom == nil && !slices.Equal(spared, l.sparedChain()) {
-		if err := l.db.Set(key(keySparedChain), codec.Encode(&spared), pebble.NoSync); err != nil {
+	if spared := chain.Trimmed(walk.Retained); lacksRoom == nil && !slices.Equal(spared, pr.db.sparedChain()) {
+		if err := pr.db.Pebble.Set(key(keySparedChain), codec.Encode(&spared), pebble.NoSync); err != nil {
 			return err
 		}
 	}
-	err := scan(l.db, key(keySpare), func(name, _ []byte) error {
+	err := scan(pr.db.Pebble, key(keySpare), func(name, _ []byte) error {
 		if needed[string(name)] {
 			return nil
 		}
-		return l.db.Delete(append(key(keySpare), name...), pebble.NoSync)
+		return pr.db.Pebble.Delete(append(key(keySpare), name...), pebble.NoSync)
 	})
 	return cmp.Or(err, lacksRoom)
 }
 
-func (l *Ledger) fetchSpare(h format.Hash) error {
-	block, err := l.options.Blocks(h)
+func (db *DB) fetchSpare(h format.Hash) error {
+	block, err := db.options.Blocks(h)
 	if err != nil {
 		return fmt.Errorf("block %v: %v", h, err) // not wrapped: the walk must end, as each lost block takes seconds
 	}
-	return l.db.Set(spareKey(h), block, pebble.NoSync)
+	return db.Pebble.Set(spareKey(h), block, pebble.NoSync)
 }

@@ -17,7 +17,7 @@ func TestALargeLayerIsNotHeldInOneBatch(t *testing.T) {
 	}
 	a := newAging(t)
 	a.save(fx.Update(a.client.Policy, fx.Do(format.MakeDir, "dir")), 0)
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	before := a.LayerBytes()
 	const epochs, each = 150, 1000
 	for epoch := range epochs {
@@ -28,7 +28,7 @@ func TestALargeLayerIsNotHeldInOneBatch(t *testing.T) {
 		a.save(fx.Update(a.client.Policy, changes...), 0)
 	}
 
-	err := a.Checkpoint(func() error {
+	err := a.Saver.Checkpoint(func() error {
 		if a.LayerBytes() == before {
 			t.Error("all pages wait in memory for the end of the checkpoint")
 		}
@@ -39,14 +39,14 @@ func TestALargeLayerIsNotHeldInOneBatch(t *testing.T) {
 	}
 
 	var crashing sync.WaitGroup
-	crashing.Go(func() { a.Checkpoint(func() error { runtime.Goexit(); return nil }) })
+	crashing.Go(func() { a.Saver.Checkpoint(func() error { runtime.Goexit(); return nil }) })
 	crashing.Wait()
 	a.Restart()
 	if a.LayerBytes() != before {
 		t.Fatal("a checkpoint that was cut short has left pages")
 	}
 
-	fx.Must(0, a.Checkpoint(unpaced))
+	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	a.Restart()
 	if files := len(a.files(a.Size())); files != format.MaxPage { // reading any checks the hash of all
 		t.Errorf("%d files are left", files)

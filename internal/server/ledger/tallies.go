@@ -23,9 +23,9 @@ const (
 )
 
 // storedTally returns that of a checkpoint. Those from before there were pins have none.
-func (l *Ledger) storedTally(h *format.Header) (t format.Tally, err error) {
+func (db *DB) storedTally(h *format.Header) (t format.Tally, err error) {
 	if h.Pinning {
-		err = l.get(key(keyTally, h.Size()), &t)
+		err = db.get(key(keyTally, h.Size()), &t)
 	}
 	return t, err
 }
@@ -37,21 +37,21 @@ func (b *batch) putCheckpoint(size uint64, vector format.Vector, tally format.Ta
 }
 
 // tallyAt returns that of the state at a size, without rebuilding its tree.
-func (l *Ledger) tallyAt(size uint64) (format.Tally, error) {
-	if v := l.cachedOrRecent(size); v != nil {
+func (past *Past) tallyAt(size uint64) (format.Tally, error) {
+	if v := past.cachedOrRecent(size); v != nil {
 		return v.Tally, nil
 	}
-	return l.storedTallyAt(size)
+	return past.storedTallyAt(size)
 }
 
 // storedTallyBefore returns the last tally on disk that is of at most a size, and its size.
-func (l *Ledger) storedTallyBefore(size uint64) (format.Tally, uint64, error) {
-	if h, isCold := l.coldAt(size); isCold {
-		return l.coldTallyBefore(h, size)
+func (past *Past) storedTallyBefore(size uint64) (format.Tally, uint64, error) {
+	if h, isCold := past.coldAt(size); isCold {
+		return past.coldTallyBefore(h, size)
 	}
-	start, err := l.checkpointBefore(size)
-	if h, isCold := l.coldAt(size); isCold { // as in storedBefore
-		return l.coldTallyBefore(h, size)
+	start, err := past.checkpointBefore(size)
+	if h, isCold := past.coldAt(size); isCold { // as in storedBefore
+		return past.coldTallyBefore(h, size)
 	}
 	if err != nil {
 		return format.Tally{}, 0, err
@@ -59,38 +59,38 @@ func (l *Ledger) storedTallyBefore(size uint64) (format.Tally, uint64, error) {
 	return start.Tally, start.Header.Size(), nil
 }
 
-func (l *Ledger) storedTallyAt(size uint64) (format.Tally, error) {
-	tally, at, err := l.storedTallyBefore(size)
+func (past *Past) storedTallyAt(size uint64) (format.Tally, error) {
+	tally, at, err := past.storedTallyBefore(size)
 	if err != nil {
 		return format.Tally{}, err
 	}
-	if v := l.views.nearest(size - 1); v != nil && v.Header.Size() > at {
+	if v := past.views.nearest(size - 1); v != nil && v.Header.Size() > at {
 		tally, at = v.Tally, v.Header.Size()
 	}
-	if kept, keptAt := l.tallyBefore(size); keptAt > at {
+	if kept, keptAt := past.history.tallyBefore(size); keptAt > at {
 		tally, at = kept, keptAt
 	}
 	for ; at < size; at++ {
-		e, err := l.Epoch(at)
+		e, err := past.Epoch(at)
 		if err != nil {
 			return format.Tally{}, err
 		}
 		if e.Header.Pinning {
-			tally = tally.After(l.Head(at), e.Counted, &e.Pins)
+			tally = tally.After(past.history.Head(at), e.Counted, &e.Pins)
 		}
 	}
 	return tally, nil
 }
 
 // tallyBefore returns the last tally in memory that is of at most a size, and its size, or zeros.
-func (l *Ledger) tallyBefore(size uint64) (format.Tally, uint64) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	if e := l.inMemory(size - 1); e != nil && e.version != nil {
+func (hist *History) tallyBefore(size uint64) (format.Tally, uint64) {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	if e := hist.inMemory(size - 1); e != nil && e.version != nil {
 		return e.State.Tally, size
 	}
 	size -= size % keptTallies
-	if e := l.inMemory(size - 1); e != nil && e.tally != nil {
+	if e := hist.inMemory(size - 1); e != nil && e.tally != nil {
 		return *e.tally, size
 	}
 	return format.Tally{}, 0
@@ -104,14 +104,14 @@ type tallySpan struct {
 
 // tallyDelta returns what leads from the tally of one size to that of a larger one. It starts up to a quarter
 // earlier, at a round size. So the devices that come back together share the work, whenever each of them left.
-func (l *Ledger) tallyDelta(has, to uint64) (*format.TallyDelta, error) {
+func (b *replyBuilder) tallyDelta(has, to uint64) (*format.TallyDelta, error) {
 	step := uint64(1) << bits.Len64((to-has)/8)
-	old, from := l.tallyBefore(has - has%step)
+	old, from := b.history.tallyBefore(has - has%step)
 	if from == 0 {
-		old, from = l.tallyBefore(has)
+		old, from = b.history.tallyBefore(has)
 	}
-	shared, err := l.tallyDeltas.getWithin(tallyDeltaBytes, tallySpan{from, l.Head(to)}, func() (format.TallyDelta, int, error) {
-		tally, err := l.tallyAt(to)
+	shared, err := b.tallyDeltas.getWithin(tallyDeltaBytes, tallySpan{from, b.history.Head(to)}, func() (format.TallyDelta, int, error) {
+		tally, err := b.past.tallyAt(to)
 		d := tally.Since(old, from, from)
 		return d, minWindowBytes + len(d.Seen) + pinBytes*len(d.Roots), err
 	})
@@ -119,23 +119,23 @@ func (l *Ledger) tallyDelta(has, to uint64) (*format.TallyDelta, error) {
 }
 
 // hasSummaries reports whether those of all epochs from a number on are in memory.
-func (l *Ledger) hasSummaries(from uint64) bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	e := l.inMemory(from)
+func (hist *History) hasSummaries(from uint64) bool {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	e := hist.inMemory(from)
 	return e != nil && e.Header.Pinning
 }
 
 // appendSummaries appends those of the epochs between two sizes.
-func (l *Ledger) appendSummaries(summaries []format.Summary, from, to uint64) ([]format.Summary, error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
+func (hist *History) appendSummaries(summaries []format.Summary, from, to uint64) ([]format.Summary, error) {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
 	for number := from; number < to; number++ {
-		if e := l.inMemory(number); e != nil {
+		if e := hist.inMemory(number); e != nil {
 			summaries = append(summaries, e.summary)
 			continue
 		}
-		h, err := l.readHeader(number)
+		h, err := hist.db.readHeader(number)
 		if err != nil {
 			return nil, err
 		}
@@ -158,7 +158,7 @@ func (b *replyBuilder) window(c *Cursor, plan *Plan) (err error) {
 		c.TallySize = b.size()
 	}
 	c.NewestSize = max(b.old.NewestSize, b.size(), c.ReceiptSize)
-	builder.summaries, err = b.appendSummaries(builder.summaries[:0], max(b.old.NewestSize, c.TallySize), c.NewestSize)
+	builder.summaries, err = b.history.appendSummaries(builder.summaries[:0], max(b.old.NewestSize, c.TallySize), c.NewestSize)
 	b.Summaries = builder.summaries
 	return err
 }
@@ -169,13 +169,13 @@ func (b *replyBuilder) addLeaves() {
 	if missed < 2 || b.old.Device.IsJob() { // it gets the header of the last
 		return
 	}
-	policy := b.Tip().State.Policy
+	policy := b.history.Tip().State.Policy
 	devices := len(policy.Devices) // at most as many as at the end of the jump
-	for _, later := range b.Ledger.Amendments(policy.NumberAt(b.jumped)+1, policy.Number+1) {
+	for _, later := range b.history.Amendments(policy.NumberAt(b.jumped)+1, policy.Number+1) {
 		devices -= len(later.Devices)
 	}
 	if missed <= proof.TrailReach(devices) {
-		b.Reply.Leaves = b.leafHashes(b.old.NewestSize, b.jumped)
+		b.Reply.Leaves = b.history.leafHashes(b.old.NewestSize, b.jumped)
 	}
 }
 
@@ -185,10 +185,10 @@ func (b *replyBuilder) wantsTally(isDue bool) bool {
 	switch {
 	case b.old.TallySize == b.jumped:
 		return false
-	case isDue, len(b.Epochs) > 0, missed > 0 && !b.hasSummaries(b.old.NewestSize):
+	case isDue, len(b.Epochs) > 0, missed > 0 && !b.history.hasSummaries(b.old.NewestSize):
 		return true
 	}
-	tip, kept := b.Tip(), int(b.jumped-b.old.TallySize)
+	tip, kept := b.history.Tip(), int(b.jumped-b.old.TallySize)
 	tallyBytes := pinBytes*min(tip.PinCount, kept) + seenBytes*len(tip.State.Policy.Devices)
 	windowBytes := windowTallies * tallyBytes
 	if len(tip.State.Policy.Devices) > staggerFrom {

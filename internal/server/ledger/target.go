@@ -37,15 +37,15 @@ func (t *Target) Code(c *codec.Coder) {
 func (t *Target) Index() uint64 { return t.entry.index }
 
 // Target returns the last checkpoint.
-func (l *Ledger) Target() (*Target, error) {
-	disk := l.db.NewSnapshot()
+func (hist *History) Target() (*Target, error) {
+	disk := hist.db.Pebble.NewSnapshot()
 	defer disk.Close()
 	t, err := readTarget(disk)
 	if err != nil {
 		return nil, err
 	}
-	t.Head = l.Head(t.Head.Size)
-	return t, l.Err()
+	t.Head = hist.Head(t.Head.Size)
+	return t, hist.db.Err()
 }
 
 // readTarget leaves the head's root empty.
@@ -89,27 +89,27 @@ func (b *batch) commitTarget(t *Target, fs format.Hash, bookmark uint64) error {
 }
 
 // adopt takes a target's place in the log, once the tip is at its head.
-func (l *Ledger) adopt(t *Target) {
-	l.owners.restore(t.owners)
-	l.takePlace(t)
+func (wr *Writer) adopt(t *Target) {
+	wr.owners.restore(t.owners)
+	wr.history.takePlace(t)
 }
 
 // takePlace takes all of a target but its owners.
-func (l *Ledger) takePlace(t *Target) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.index = t.entry.index
-	l.term = t.entry.term
-	l.limits = t.limits
-	l.ages = t.ages
-	l.partial = t.partial
-	l.vouches.Store(&t.vouches)
+func (hist *History) takePlace(t *Target) {
+	hist.mu.Lock()
+	defer hist.mu.Unlock()
+	hist.index = t.entry.index
+	hist.term = t.entry.term
+	hist.limits = t.limits
+	hist.ages = t.ages
+	hist.partial = t.partial
+	hist.vouches.Store(&t.vouches)
 }
 
 // Partial reports whether the ledger has stopped on its way to a target. It then has more epochs than the
 // log's entries up to Durable have made, so no entry may be applied to it until it has caught up.
-func (l *Ledger) Partial() bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.partial
+func (hist *History) Partial() bool {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	return hist.partial
 }

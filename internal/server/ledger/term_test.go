@@ -13,24 +13,24 @@ import (
 
 func TestASnapshotHasTheTermOfItsLastEntryUntilItIsRenumbered(t *testing.T) {
 	s := newStory(t)
-	s.SetTerm(3)
+	s.History.SetTerm(3)
 	s.save(fx.Do(format.MakeDir, "dir"))
-	s.SetTerm(5) // its entry is not applied before the checkpoint
+	s.History.SetTerm(5) // its entry is not applied before the checkpoint
 	s.checkpoint()
 
 	var snapshot bytes.Buffer
-	fx.Must(0, s.Snapshot(&snapshot))
+	fx.Must(0, s.Store.Snapshot(&snapshot))
 	options := ledger.Options{Dir: "received", FS: vfs.NewMem()}
 	fx.Must(0, ledger.Receive(options, &snapshot))
 	expectTerm := func(want uint64) {
 		t.Helper()
 		received := fx.Must(ledger.Open(options, &team.Genesis))
 		defer received.Close()
-		if term := received.Term(); term != want {
+		if term := received.History.Term(); term != want {
 			t.Errorf("it has term %d, not %d", term, want)
 		}
 	}
 	expectTerm(3)
-	fx.Must(0, ledger.Renumber(options, s.Durable()))
+	fx.Must(0, ledger.Renumber(options, s.History.Durable()))
 	expectTerm(0)
 }

@@ -298,18 +298,18 @@ func (d *viewDiffer) addViews(e *Epoch, before, after *View) {
 }
 
 // undoByReplay returns the log of stored epochs that follow a checkpoint. It is far slower.
-func (l *Ledger) undoByReplay(s Span) (*undoLog, error) {
+func (past *Past) undoByReplay(s Span) (*undoLog, error) {
 	d := newViewDiffer()
-	before, err := l.checkpointBefore(s.From)
+	before, err := past.checkpointBefore(s.From)
 	if err != nil || before.Header.Size() != s.From {
 		return nil, cmp.Or(err, errPruned)
 	}
 	for number := s.From; number < s.To && d.failure == nil; number++ {
-		e, err := l.readEpoch(number)
+		e, err := past.db.readEpoch(number)
 		if err != nil {
 			return nil, err
 		}
-		after, err := l.step(before, e)
+		after, err := past.step(before, e)
 		if err != nil {
 			return nil, err
 		}

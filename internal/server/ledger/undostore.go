@@ -56,15 +56,15 @@ func (b *batch) putUndoLog(u *undoLog, s Span) {
 
 // undoAround returns the epochs of the stored log that has the one with a number. Versions of the ledger
 // before 8 wrote none, so it makes that first if need be.
-func (l *Ledger) undoAround(number uint64) (s Span, err error) {
-	if l.whatIsWanted().unreplayed.has(number) {
-		return s, l.errWanted()
+func (past *Past) undoAround(number uint64) (s Span, err error) {
+	if past.db.whatIsWanted().unreplayed.has(number) {
+		return s, past.db.errWanted()
 	}
-	if s.To, err = l.checkpointFrom(number + 1); err != nil || s.To == 0 {
+	if s.To, err = past.db.checkpointFrom(number + 1); err != nil || s.To == 0 {
 		return s, cmp.Or(err, errors.New("that epoch is in no checkpoint yet"))
 	}
 	find := func() error {
-		err := l.get(key(keyUndo, s.To, undoStart), integer(&s.From))
+		err := past.db.get(key(keyUndo, s.To, undoStart), integer(&s.From))
 		if err == nil && s.From > number {
 			return errPruned
 		}
@@ -73,52 +73,52 @@ func (l *Ledger) undoAround(number uint64) (s Span, err error) {
 	if err := find(); !errors.Is(err, pebble.ErrNotFound) {
 		return s, err
 	}
-	l.shared.migrating.Lock()
-	defer l.shared.migrating.Unlock()
+	past.shared.migrating.Lock()
+	defer past.shared.migrating.Unlock()
 	if err := find(); !errors.Is(err, pebble.ErrNotFound) {
 		return s, err
 	}
-	if limits := l.savedBounds(); number < limits.warmFrom() {
+	if limits := past.history.savedBounds(); number < limits.warmFrom() {
 		return s, errPruned
 	}
-	if s.From, _, err = l.vectorBefore(number); err != nil {
+	if s.From, _, err = past.db.vectorBefore(number); err != nil {
 		return s, err
 	}
-	u, err := l.undoByReplay(s)
+	u, err := past.undoByReplay(s)
 	if err != nil {
 		return s, err
 	}
-	b := l.newBatch()
+	b := past.db.newBatch()
 	defer b.Close()
 	b.putUndoLog(u, s)
 	return s, b.Commit(pebble.NoSync)
 }
 
 // hasUndoThrough reports whether a warm state lies inside a stored log, and not at either end.
-func (l *Ledger) hasUndoThrough(size uint64) bool {
+func (past *Past) hasUndoThrough(size uint64) bool {
 	var from uint64
-	to, err := l.checkpointFrom(size)
-	isBetween := err == nil && to > size && size >= l.savedWarmFrom()
-	return isBetween && l.get(key(keyUndo, to, undoStart), integer(&from)) == nil && from < size
+	to, err := past.db.checkpointFrom(size)
+	isBetween := err == nil && to > size && size >= past.history.savedWarmFrom()
+	return isBetween && past.db.get(key(keyUndo, to, undoStart), integer(&from)) == nil && from < size
 }
 
 // storedUndo yields the records of such a log that have some keys. It fails if Prune has begun to delete it.
-func (l *Ledger) storedUndo(s Span, keys cold.Keys) cold.Records {
+func (past *Past) storedUndo(s Span, keys cold.Keys) cold.Records {
 	return func(yield func(cold.Record, error) bool) {
-		for r, err := range cold.Interleave(l.undoPages(s, keys), l.emptiedLeaves(s, keys)) {
+		for r, err := range cold.Interleave(past.db.undoPages(s, keys), past.db.emptiedLeaves(s, keys)) {
 			if !yield(r, err) || err != nil {
 				return
 			}
 		}
-		if err := l.checkKept(s.From); err != nil {
+		if err := past.checkKept(s.From); err != nil {
 			yield(cold.Record{}, err)
 		}
 	}
 }
 
 // checkKept fails if Prune may have deleted anything from a checkpoint on.
-func (l *Ledger) checkKept(checkpoint uint64) error {
-	if checkpoint < l.shared.floor.Load() {
+func (past *Past) checkKept(checkpoint uint64) error {
+	if checkpoint < past.shared.floor.Load() {
 		return errPruned
 	}
 	return nil
@@ -127,12 +127,12 @@ func (l *Ledger) checkKept(checkpoint uint64) error {
 var errEnd = errors.New("nothing more is needed")
 
 // undoPart yields what expand makes of each database record in a part of a log, from one whose key ends in from on.
-func (l *Ledger) undoPart(prefix, from []byte, expand func(rest, value []byte) (records cold.Records, isLast bool, err error)) cold.Records {
+func (db *DB) undoPart(prefix, from []byte, expand func(rest, value []byte) (records cold.Records, isLast bool, err error)) cold.Records {
 	return func(yield func(cold.Record, error) bool) {
 		bounds := prefixed(prefix)
 		bounds.LowerBound = slices.Concat(prefix, from)
 		isOver := false
-		err := scanWithin(l.db, bounds, func(k, value []byte) error {
+		err := scanWithin(db.Pebble, bounds, func(k, value []byte) error {
 			records, isLast, err := expand(k[len(prefix):], value)
 			if err != nil {
 				return err
@@ -154,20 +154,20 @@ func (l *Ledger) undoPart(prefix, from []byte, expand func(rest, value []byte) (
 	}
 }
 
-func (l *Ledger) undoPages(s Span, keys cold.Keys) cold.Records {
-	return l.undoPart(key(keyUndo, s.To, undoPage), keys.From, func(lastKey, value []byte) (cold.Records, bool, error) {
+func (db *DB) undoPages(s Span, keys cold.Keys) cold.Records {
+	return db.undoPart(key(keyUndo, s.To, undoPage), keys.From, func(lastKey, value []byte) (cold.Records, bool, error) {
 		page, err := s2.Decode(nil, value)
 		return cold.InPage(page, keys), !keys.Has(lastKey), err
 	})
 }
 
-func (l *Ledger) emptiedLeaves(s Span, keys cold.Keys) cold.Records {
-	return l.undoPart(key(keyUndo, s.To, undoEmptied), keys.From[:min(len(keys.From), 8)], func(id, value []byte) (cold.Records, bool, error) {
+func (db *DB) emptiedLeaves(s Span, keys cold.Keys) cold.Records {
+	return db.undoPart(key(keyUndo, s.To, undoEmptied), keys.From[:min(len(keys.From), 8)], func(id, value []byte) (cold.Records, bool, error) {
 		if keys.To != nil && bytes.Compare(id, keys.To) >= 0 {
 			return cold.InPage(nil, keys), true, nil
 		}
 		c := cold.Change{Key: cold.Key{Dir: format.Stamp(binary.BigEndian.Uint64(id))}, IsGone: true}
-		before, _, err := l.scanDir(c.Dir, s.From)
+		before, _, err := db.scanDir(c.Dir, s.From)
 		return func(yield func(cold.Record, error) bool) {
 			err := before(func(item dirItem) error {
 				c.Tag = item.tag

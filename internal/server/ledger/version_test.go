@@ -60,7 +60,7 @@ func TestOnlyANodeUpgradesAnOldLedger(t *testing.T) {
 func TestAnOldHistoryWithARenamingIsNotTakenForDamage(t *testing.T) {
 	server := team.Server()
 	renaming := format.Edits{Users: []format.User{{ID: 1, Name: "another"}}}
-	server.PutAmendment(team.Amendment(server.Tip().State.Policy, 0, renaming))
+	server.PutAmendment(team.Amendment(server.History.Tip().State.Policy, 0, renaming))
 	server.SetVersion(2)
 	server.Close()
 	_, err := ledger.Open(server.Options, &team.Genesis)

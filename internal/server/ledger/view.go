@@ -81,8 +81,8 @@ func (e *Epoch) Releases(s *format.Structure) []format.HoldID {
 }
 
 // reapply applies an epoch once more. work stands for the memory that this adds to v.
-func (l *Ledger) reapply(v *View, w *merkle.Walk, e *Epoch) (apply *state.EpochBuilder, work int) {
-	apply = v.Begin(w, &v.Header, func() format.Head { return l.Head(e.Header.Number) })
+func (hist *History) reapply(v *View, w *merkle.Walk, e *Epoch) (apply *state.EpochBuilder, work int) {
+	apply = v.Begin(w, &v.Header, func() format.Head { return hist.Head(e.Header.Number) })
 	for i := range e.Counted {
 		s := &e.Counted[i].Structure
 		before := w.Cost()
@@ -96,27 +96,27 @@ func (l *Ledger) reapply(v *View, w *merkle.Walk, e *Epoch) (apply *state.EpochB
 }
 
 // step applies an epoch once more, and checks the outcome.
-func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
+func (past *Past) step(v *View, e *Epoch) (*View, error) {
 	v.readAhead(e.Counted)
 	w := new(merkle.Walk)
-	apply, work := l.reapply(v, w, e)
+	apply, work := past.history.reapply(v, w, e)
 	if err := w.Err(); err != nil {
 		return nil, err
 	}
 	if header, _ := apply.EndAs(&e.Header, &e.Pins); header != e.Header {
-		return nil, l.fail(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
+		return nil, past.db.fail(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
 	}
 	after := apply.State
 	return &View{Header: e.Header, State: &after, work: v.work + work, isHuge: v.isHuge}, nil
 }
 
 // Replay returns what a client needs to replay an epoch after the genesis.
-func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
-	if l.Recent(number) {
-		return l.replay(number, l.View)
+func (past *Past) Replay(number uint64) (*proof.Epoch, error) {
+	if past.history.Recent(number) {
+		return past.replay(number, past.View)
 	}
-	return l.replays.get(number, func() (*proof.Epoch, int, error) {
-		replay, err := l.replay(number, l.View)
+	return past.replays.get(number, func() (*proof.Epoch, int, error) {
+		replay, err := past.replay(number, past.View)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -132,56 +132,56 @@ func replaySize(e *proof.Epoch) int {
 	return releaseBytes*len(e.Pins.Releases) + len(e.Files) + len(e.Registry) + len(e.Views)*len(format.Hash{}) + sizeOf(e.Counted)
 }
 
-func (l *Ledger) replay(number uint64, view func(size uint64) (*View, error)) (*proof.Epoch, error) {
-	e, err := l.Epoch(number)
+func (past *Past) replay(number uint64, view func(size uint64) (*View, error)) (*proof.Epoch, error) {
+	e, err := past.Epoch(number)
 	switch {
 	case err != nil:
 		return nil, err
 	case len(e.Counted) == 0 && e.replay == nil:
-		return l.replayWith(proof.Witness{}, e), nil
+		return past.history.replayWith(proof.Witness{}, e), nil
 	case e.replay != nil:
 		if replay, err := e.replay(); err == nil {
 			return replay, nil
 		}
 	}
-	if witness, kept := l.witnesses.get(number); kept {
-		return l.replayWith(witness, e), nil
+	if witness, kept := past.history.witnesses.get(number); kept {
+		return past.history.replayWith(witness, e), nil
 	}
 	before, err := view(number)
 	if err != nil {
 		return nil, err
 	}
-	after, err := l.step(before, e)
+	after, err := past.step(before, e)
 	if err != nil {
 		return nil, err
 	}
 	if before.version == nil {
-		l.views.keep(after, before)
+		past.views.keep(after, before)
 	}
-	return l.replayOf(before, e)
+	return past.history.replayOf(before, e)
 }
 
 // replayOf applies e to the state before it, only to see what that looks at.
-func (l *Ledger) replayOf(before *View, e *Epoch) (*proof.Epoch, error) {
+func (hist *History) replayOf(before *View, e *Epoch) (*proof.Epoch, error) {
 	if len(e.Counted) == 0 {
-		return l.replayWith(proof.Witness{}, e), nil
+		return hist.replayWith(proof.Witness{}, e), nil
 	}
 	w := new(merkle.Walk)
 	w.Record()
 	defer w.Release()
-	l.reapply(before, w, e)
-	replay := l.replayWith(before.Witness(w), e)
+	hist.reapply(before, w, e)
+	replay := hist.replayWith(before.Witness(w), e)
 	return replay, w.Err()
 }
 
-func (l *Ledger) replayWith(witness proof.Witness, e *Epoch) *proof.Epoch {
+func (hist *History) replayWith(witness proof.Witness, e *Epoch) *proof.Epoch {
 	replay := &proof.Epoch{Header: e.Header, Counted: e.Counted, Pins: e.Pins, Witness: witness}
 	if len(e.Counted)+len(e.Pins.Releases) == 0 {
 		return replay
 	}
 	from := uint64(0)
 	for _, size := range replay.ViewSizes() {
-		replay.Views, from = l.appendConsistencyPath(replay.Views, from, size), size
+		replay.Views, from = hist.appendConsistencyPath(replay.Views, from, size), size
 	}
 	return replay
 }

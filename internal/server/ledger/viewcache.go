@@ -81,64 +81,64 @@ func (vs *viewCache) clear() {
 }
 
 // View returns the state at a size of the history, from 1 up to the tip's.
-func (l *Ledger) View(size uint64) (*View, error) {
-	if v := l.cachedOrRecent(size); v != nil {
+func (past *Past) View(size uint64) (*View, error) {
+	if v := past.cachedOrRecent(size); v != nil {
 		return v, nil
 	}
-	start, err := l.startFor(size)
+	start, err := past.startFor(size)
 	if err == nil && start.Header.Number+1 < size {
-		l.views.building <- struct{}{}
-		defer func() { <-l.views.building }()
-		start, err = l.startFor(size)
+		past.views.building <- struct{}{}
+		defer func() { <-past.views.building }()
+		start, err = past.startFor(size)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return l.rebuild(start, size, nil)
+	return past.rebuild(start, size, nil)
 }
 
 // cachedOrRecent returns the state at a size if it is recent or kept, or else nil.
-func (l *Ledger) cachedOrRecent(size uint64) *View {
-	e := l.recentEpoch(size - 1)
+func (past *Past) cachedOrRecent(size uint64) *View {
+	e := past.history.recentEpoch(size - 1)
 	if e != nil && e.State != nil {
 		return e.view()
 	}
-	v := l.views.nearest(size - 1)
+	v := past.views.nearest(size - 1)
 	if v == nil || v.Header.Number != size-1 {
 		return nil
 	}
-	l.views.keep(v, nil)
+	past.views.keep(v, nil)
 	return v
 }
 
 // rebuild applies epochs to start, up to a size. If pace stops it, the next to ask
 // goes on from there.
-func (l *Ledger) rebuild(start *View, size uint64, pace Pace) (*View, error) {
+func (past *Past) rebuild(start *View, size uint64, pace Pace) (*View, error) {
 	v := start
 	for v.Header.Number+1 < size {
 		if err := pace.wait(); err != nil {
-			l.views.keep(v, start)
+			past.views.keep(v, start)
 			return nil, err
 		}
-		e, err := l.Epoch(v.Header.Number + 1)
+		e, err := past.Epoch(v.Header.Number + 1)
 		if err == nil {
-			v, err = l.step(v, e)
+			v, err = past.step(v, e)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	l.views.keep(v, start)
+	past.views.keep(v, start)
 	return v, nil
 }
 
 // startFor returns the view from which the least work leads to a size.
-func (l *Ledger) startFor(size uint64) (*View, error) {
-	start := l.views.nearest(size - 1)
-	if start != nil && l.areFewAndEmpty(Span{start.Header.Number + 1, size}) {
+func (past *Past) startFor(size uint64) (*View, error) {
+	start := past.views.nearest(size - 1)
+	if start != nil && past.areFewAndEmpty(Span{start.Header.Number + 1, size}) {
 		return start, nil
 	}
-	checkpoint, err := l.storedBefore(size)
+	checkpoint, err := past.storedBefore(size)
 	if err != nil || start == nil || start.Header.Number < checkpoint.Header.Number {
 		return checkpoint, err
 	}
@@ -147,13 +147,13 @@ func (l *Ledger) startFor(size uint64) (*View, error) {
 
 // areFewAndEmpty reports whether some epochs can be read, and change no directory. A replay skips those, and
 // must then go on from its last view: a stored one would hash each directory on the way anew.
-func (l *Ledger) areFewAndEmpty(epochs Span) bool {
+func (past *Past) areFewAndEmpty(epochs Span) bool {
 	const few = 1024
 	if epochs.To-epochs.From > few {
 		return false
 	}
 	for number := epochs.From; number < epochs.To; number++ {
-		if e, err := l.Epoch(number); err != nil || len(e.Counted) > 0 {
+		if e, err := past.Epoch(number); err != nil || len(e.Counted) > 0 {
 			return false
 		}
 	}
@@ -161,37 +161,37 @@ func (l *Ledger) areFewAndEmpty(epochs Span) bool {
 }
 
 // storedBefore returns the latest state of at most a size that needs no replay.
-func (l *Ledger) storedBefore(size uint64) (*View, error) {
-	if _, isCold := l.coldAt(size); isCold {
-		return l.coldStart(size)
+func (past *Past) storedBefore(size uint64) (*View, error) {
+	if _, isCold := past.coldAt(size); isCold {
+		return past.coldStart(size)
 	}
-	if l.hasUndoThrough(size) {
-		return l.rewoundView(size)
+	if past.hasUndoThrough(size) {
+		return past.rewoundView(size)
 	}
-	v, err := l.checkpointBefore(size)
-	if _, isCold := l.coldAt(size); isCold { // so that checkpoint may have been pruned just now
-		return l.rewoundView(size)
+	v, err := past.checkpointBefore(size)
+	if _, isCold := past.coldAt(size); isCold { // so that checkpoint may have been pruned just now
+		return past.rewoundView(size)
 	}
 	return v, err
 }
 
 // keepView has a state stay at hand for a while.
-func (l *Ledger) keepView(v *View) { l.views.keep(v, nil) }
+func (past *Past) keepView(v *View) { past.views.keep(v, nil) }
 
 // forgetViews is called once checkpoints have been deleted.
-func (l *Ledger) forgetViews() { l.views.clear() }
+func (past *Past) forgetViews() { past.views.clear() }
 
 // agePast empties the caches that nobody has used for a while.
-func (l *Ledger) agePast() {
-	l.views.age()
-	l.replays.age()
-	l.witnesses.age()
-	l.epochs.age()
-	l.shared.pages.age()
+func (past *Past) agePast() {
+	past.views.age()
+	past.replays.age()
+	past.history.witnesses.age()
+	past.epochs.age()
+	past.shared.pages.age()
 }
 
 // noteFloor is called before anything is deleted that lies before a checkpoint.
-func (l *Ledger) noteFloor(checkpoint uint64) { l.shared.floor.Store(checkpoint) }
+func (past *Past) noteFloor(checkpoint uint64) { past.shared.floor.Store(checkpoint) }
 
 // noteCopies gives the sizes of the cold snapshots whose copies are spared.
-func (l *Ledger) noteCopies(sizes []uint64) { l.shared.copies.Store(&sizes) }
+func (past *Past) noteCopies(sizes []uint64) { past.shared.copies.Store(&sizes) }

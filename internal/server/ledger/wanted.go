@@ -39,38 +39,38 @@ func (w *wanted) Code(c *codec.Coder) {
 }
 
 // whatIsWanted returns the present record, which the caller must not change.
-func (l *Ledger) whatIsWanted() *wanted { return l.wanted.Load() }
+func (db *DB) whatIsWanted() *wanted { return db.wanted.Load() }
 
 // setSought gives what Sought reports from now on.
-func (l *Ledger) setSought(isSought bool) { l.sought.Store(isSought) }
+func (db *DB) setSought(isSought bool) { db.sought.Store(isSought) }
 
-func (l *Ledger) loadWanted() error {
+func (db *DB) loadWanted() error {
 	w := new(wanted)
-	l.wanted.Store(w)
-	return l.getIfAny(key(keyWanted), w)
+	db.wanted.Store(w)
+	return db.getIfAny(key(keyWanted), w)
 }
 
 // commitWanted commits a batch that changes what is wanted. The caller holds l.reshaping.
-func (l *Ledger) commitWanted(b *batch, w wanted) error {
+func (db *DB) commitWanted(b *batch, w wanted) error {
 	defer b.Reset()
 	b.put(key(keyWanted), &w)
 	if err := b.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	l.wanted.Store(&w)
+	db.wanted.Store(&w)
 	return nil
 }
 
 // errWanted says how sure it is that no other node has it either.
-func (l *Ledger) errWanted() error {
-	if l.sought.Load() {
+func (db *DB) errWanted() error {
+	if db.sought.Load() {
 		return ErrLost
 	}
 	return ErrWanted
 }
 
 // Sought reports whether every other node has been asked for what is wanted, and has answered.
-func (l *Ledger) Sought() bool { return l.sought.Load() }
+func (db *DB) Sought() bool { return db.sought.Load() }
 
 // A Lack is what a ledger cannot show of the history that is retained.
 type Lack struct {
@@ -91,12 +91,12 @@ func (k *Lack) Code(c *codec.Coder) {
 }
 
 // Lack returns that as of the last checkpoint.
-func (l *Ledger) Lack() Lack {
-	w := l.whatIsWanted()
+func (hist *History) Lack() Lack {
+	w := hist.db.whatIsWanted()
 	if len(w.epochs)+len(w.unreplayed) == 0 {
 		return Lack{}
 	}
-	bases := l.savedBases()
+	bases := hist.savedBases()
 	expired := Span{0, bases[len(bases)-1]} // or cold
 	isHeld := func(size uint64) bool { return !w.unreplayed.passThrough(size) }
 	return Lack{
@@ -134,20 +134,20 @@ func (k Lack) String() string {
 }
 
 // savedBases returns the bases as of the last checkpoint. A crash cannot take those back.
-func (l *Ledger) savedBases() []uint64 {
-	limits, policy := l.savedLimitsAndPolicy()
+func (hist *History) savedBases() []uint64 {
+	limits, policy := hist.savedLimitsAndPolicy()
 	return limits.bases(policy)
 }
 
-func (l *Ledger) savedLimitsAndPolicy() (Limits, *state.Policy) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.savedLimits, l.saved.State.Policy
+func (hist *History) savedLimitsAndPolicy() (Limits, *state.Policy) {
+	hist.mu.RLock()
+	defer hist.mu.RUnlock()
+	return hist.savedLimits, hist.saved.State.Policy
 }
 
 // savedWarmFrom returns the last of them.
-func (l *Ledger) savedWarmFrom() uint64 {
-	limits := l.savedBounds()
+func (hist *History) savedWarmFrom() uint64 {
+	limits := hist.savedBounds()
 	return limits.warmFrom()
 }
 
@@ -169,12 +169,12 @@ func (m *Limits) basesBefore(size uint64, policy *state.Policy) []uint64 {
 // ReplayStart shows the first state, of at least a size and the horizon, from which no wanted run goes on.
 // It fails with ErrWanted unless what it passes over is lost.
 func (a Archive) ReplayStart(size, head uint64) (*proof.Horizon, error) {
-	size, err := a.passColdLoss(max(size, a.Horizon()))
+	size, err := a.passColdLoss(max(size, a.Past.history.Horizon()))
 	if err != nil {
 		return nil, err
 	}
-	for unreplayed := a.Lack().Unreplayed; unreplayed.has(size); {
-		if !a.Sought() {
+	for unreplayed := a.Past.history.Lack().Unreplayed; unreplayed.has(size); {
+		if !a.Past.db.Sought() {
 			return nil, ErrWanted
 		}
 		s, _ := unreplayed.from(size)
@@ -186,7 +186,7 @@ func (a Archive) ReplayStart(size, head uint64) (*proof.Horizon, error) {
 // passColdLoss returns a size if a replay can go on from it, and else the start of the first later run from which one can.
 func (a Archive) passColdLoss(size uint64) (uint64, error) {
 	for {
-		h, isCold := a.coldAt(size)
+		h, isCold := a.Past.coldAt(size)
 		if !isCold {
 			return size, nil
 		}
@@ -203,7 +203,7 @@ func (a Archive) passColdLoss(size uint64) (uint64, error) {
 }
 
 // hasPolicy reports whether that of the last checkpoint is known. Only a salvaged history may lack it.
-func (l *Ledger) hasPolicy() bool {
-	_, policy := l.savedLimitsAndPolicy()
+func (hist *History) hasPolicy() bool {
+	_, policy := hist.savedLimitsAndPolicy()
 	return policy != nil
 }

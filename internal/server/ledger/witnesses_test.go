@@ -30,11 +30,11 @@ func TestSpotChecksOfABulkLoadNeedNoStateRebuilt(t *testing.T) {
 		s.catchUp(s.writer)
 	}
 	s.checkpoint()
-	if s.Recent(20) {
+	if s.History.Recent(20) {
 		t.Fatal("the first states are still in memory")
 	}
 
-	archive := ledger.Archive{Ledger: s.Ledger, Pace: func() error { return errors.New("a state must be rebuilt") }}
+	archive := ledger.Archive{Past: s.Ledger.Past, Pace: func() error { return errors.New("a state must be rebuilt") }}
 	head := s.Signed(s.Size())
 	for from := uint64(1); from < s.Size(); {
 		x, err := archive.Excerpt(from, s.Size(), s.Size())

@@ -29,22 +29,22 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	b.zones.applying(index, &entry)
 	endMarkers := func() {
 		for _, m := range entry.markers {
-			r.markers.end(m, b.ledger.Err())
+			r.markers.end(m, b.ledger.Store.Err())
 		}
 	}
 	if len(entry.markers) > 0 {
 		defer b.announce(false, endMarkers) // whoever waits for one expects the frontend to have caught up too
 	}
 	if len(entry.items) == 0 {
-		b.ledger.Skip(index)
+		b.ledger.Writer.Skip(index)
 		return
 	}
 	if len(entry.blocks) > 0 {
 		r.node.blocks.Keep(index, entry.blocks)
 	}
-	policy := b.ledger.Tip().Header.Policy
-	epochs := b.ledger.Apply(index, entry.items)
-	isAmended := b.ledger.Tip().Header.Policy != policy
+	policy := b.ledger.History.Tip().Header.Policy
+	epochs := b.ledger.Writer.Apply(index, entry.items)
+	isAmended := b.ledger.History.Tip().Header.Policy != policy
 	b.announce(entry.bytes > 2*shareBytes && !isAmended, func() { b.frontend.Applied(epochs) })
 	if log := r.log.Load(); log != nil {
 		log.SlowPace(b.frontend.Pace())
@@ -52,11 +52,11 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	if isAmended {
 		r.membersChanged()
 	}
-	if b.ledger.Backlog() > heap.Buffer(maxBacklog, maxBacklog/8) || r.node.blocks.Backlogged() {
+	if b.ledger.History.Backlog() > heap.Buffer(maxBacklog, maxBacklog/8) || r.node.blocks.Backlogged() {
 		r.awaitCheckpoint(b.ledger)
 	}
 	if slices.ContainsFunc(epochs, r.outrunsFlushes) {
-		b.ledger.MakeRoom(r.checkpoint)
+		b.ledger.Saver.MakeRoom(r.checkpoint)
 	}
 }
 

@@ -22,12 +22,12 @@ const (
 // backfill fetches what a ledger wants, and deletes the damaged ledgers that it then makes needless.
 func (r *replica) backfill(ctx context.Context, l *ledger.Ledger) {
 	n := r.node
-	for pause := firstBackfillPause; l.Wants() || len(n.shelf.names(ownDamaged)) > 0; pause = min(2*pause, maxBackfillPause) {
+	for pause := firstBackfillPause; l.Store.Wants() || len(n.shelf.names(ownDamaged)) > 0; pause = min(2*pause, maxBackfillPause) {
 		began := time.Now()
-		if l.Wants() {
+		if l.Store.Wants() {
 			r.backfillOnce(ctx, l)
 		}
-		if !l.Wants() || l.Sought() {
+		if !l.Store.Wants() || l.Store.Sought() {
 			r.retireDamaged(l)
 		}
 		select {
@@ -43,15 +43,15 @@ func (r *replica) backfillOnce(ctx context.Context, l *ledger.Ledger) {
 	total, _ := n.disk()
 	from := n.fetch(ctx, max(min(total/20, maxBackfillReserve), n.config.backfillReserve), n.shelfSources(), n.peerSources(ctx))
 	from.Freshen = r.markers.catchUp
-	lackedAny := !l.Lack().IsZero()
-	err := l.Backfill(from, func() { r.retireDamaged(l) })
+	lackedAny := !l.History.Lack().IsZero()
+	err := l.Taker.Backfill(from, func() { r.retireDamaged(l) })
 	r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC))
-	switch lack := l.Lack(); {
+	switch lack := l.History.Lack(); {
 	case ctx.Err() != nil:
 	case err != nil:
 		n.config.Logger.Warn("cannot fetch the rest of the history for now", "error", err)
 	case !lack.IsZero():
-		n.config.Logger.Warn("no node has given a part of the history", "lacking", lack.String(), "all_answered", l.Sought())
+		n.config.Logger.Warn("no node has given a part of the history", "lacking", lack.String(), "all_answered", l.Store.Sought())
 	case lackedAny:
 		n.config.Logger.Info("fetched all of the history")
 	}
@@ -67,18 +67,18 @@ func (n *Node) hasRoomForSpares() bool {
 // l does not go on from is kept, but the node will no longer go on from it.
 func (r *replica) retireDamaged(l *ledger.Ledger) {
 	n := r.node
-	if !r.Status().Ready || n.damaged.Load() || l.Lack().NeedsOthers() {
+	if !r.Status().Ready || n.damaged.Load() || l.History.Lack().NeedsOthers() {
 		return
 	}
 	for _, name := range n.shelf.names(ownDamaged) {
 		t, err := n.shelf.target(name)
-		switch isSuperseded := err == nil && l.Contains(t.Head); {
-		case l.Err() != nil:
+		switch isSuperseded := err == nil && l.History.Contains(t.Head); {
+		case l.Store.Err() != nil:
 			return
 		case !isSuperseded:
 			name, err = n.shelf.put(name, unused)
 			n.config.Logger.Warn("a damaged ledger may have saves that the present one lacks, so it is kept", "folder", name)
-		case l.Saved() >= t.Head.Size:
+		case l.History.Saved() >= t.Head.Size:
 			err = n.shelf.remove(name)
 		}
 		if err != nil {
@@ -115,7 +115,7 @@ func (s HistoryStats) trouble() string {
 
 func (r *replica) historyStats(l *ledger.Ledger) HistoryStats {
 	n := r.node
-	return HistoryStats{Lack: l.Lack(), Pruned: l.PrunedTo(), Lost: l.Sought(), Needed: n.isLeaving() && !n.historyHandedOver.Load()}
+	return HistoryStats{Lack: l.History.Lack(), Pruned: l.Pruner.PrunedTo(), Lost: l.Store.Sought(), Needed: n.isLeaving() && !n.historyHandedOver.Load()}
 }
 
 func (n *Node) isLeaving() bool {
@@ -139,7 +139,7 @@ func (n *Node) watchHandOver(ctx context.Context) {
 
 // othersHaveHistory reports whether some active node is ready, and none that is lacks what this one could give.
 func (n *Node) othersHaveHistory(ctx context.Context) bool {
-	own := n.replica.Load().current.Load().ledger.Lack()
+	own := n.replica.Load().current.Load().ledger.History.Lack()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	lacks := make(chan *ledger.Lack, format.MaxNodes)

@@ -183,7 +183,7 @@ func (n *Node) hearAnnouncement(conn *wire.Conn) {
 // isEmpty reports whether the node has never had an entry of any log.
 func (n *Node) isEmpty() bool {
 	r := n.replica.Load()
-	return r.log.Load().Tail(0, 0).LastIndex == 0 && r.Durable() == 0 && r.current.Load().ledger.Tip().Size() == 1
+	return r.log.Load().Tail(0, 0).LastIndex == 0 && r.Durable() == 0 && r.current.Load().ledger.History.Tip().Size() == 1
 }
 
 // realm is the name by which nodes tell each other their file system and their cluster. The first is

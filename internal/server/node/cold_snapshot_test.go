@@ -44,8 +44,8 @@ func testABackupThatLacksTheFirstWarmStateKeepsTheWholeOne(t *testing.T) {
 func loseFirstWarmState(c *coldCluster, genesis *format.Genesis) {
 	dir := filepath.Join(c.data(0), "ledger")
 	l := fx.Must(ledger.Open(ledger.Options{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, genesis))
-	end := l.Chain().End()
-	lost := codec.Encode(&ledger.Spans{{From: end - 1, To: l.Tip().Size()}})
+	end := l.History.Chain().End()
+	lost := codec.Encode(&ledger.Spans{{From: end - 1, To: l.History.Tip().Size()}})
 	fx.Must(0, l.Close())
 	db := fx.Must(pebble.Open(dir, &pebble.Options{}))
 	fx.Must(0, db.DeleteRange([]byte("k"), binary.BigEndian.AppendUint64([]byte("k"), end+1), pebble.Sync))
@@ -90,7 +90,7 @@ func testUnvouchedHistoryExpiresBesideAColdSnapshot(t *testing.T) {
 	alone := fx.Must(alice.WriteFile(c.ctx, "/busy", nil)).Epoch
 	waitFor(c.ctx, t, "what has expired has left the ledger", func() bool {
 		fx.Must(alice.WriteFile(c.ctx, "/busy", nil))
-		return c.Frontend(0).Ledger.PrunedTo() > alone
+		return c.Frontend(0).Ledger.Pruner.PrunedTo() > alone
 	})
 	if got, _, err := fx.Must(alice.ViewSnapshot(c.ctx, "kept")).ReadFile(c.ctx, "/plan"); string(got) != "version 0" {
 		t.Errorf("the snapshot reads %q: %v", got, err)

@@ -49,7 +49,7 @@ func (c *coldCluster) awaitCold(n int, epoch uint64) {
 	waitFor(c.ctx, c.t, fmt.Sprintf("node %d has let go of epoch %d", n, epoch), func() bool {
 		fx.Must(c.Client("alice").WriteFile(c.ctx, "/busy", nil))
 		fx.Must(c.Client("bob").WriteFile(c.ctx, "/busy", nil))
-		return c.Frontend(n).Ledger.PrunedTo() > epoch
+		return c.Frontend(n).Ledger.Pruner.PrunedTo() > epoch
 	})
 }
 

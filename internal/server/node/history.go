@@ -18,15 +18,15 @@ func (h history) CatchUp() error {
 
 func (h history) Latest() (fs format.Hash, head format.Head, err error) {
 	err = h.read(func(l *ledger.Ledger) {
-		tip := l.Tip()
+		tip := l.History.Tip()
 		fs = tip.State.Policy.FS
-		head = l.Head(tip.Size())
+		head = l.History.Head(tip.Size())
 	})
 	return fs, head, err
 }
 
 func (h history) Holds(head format.Head) (held bool, err error) {
-	err = h.read(func(l *ledger.Ledger) { held = l.Contains(head) })
+	err = h.read(func(l *ledger.Ledger) { held = l.History.Contains(head) })
 	return held, err
 }
 
@@ -42,5 +42,5 @@ func (h history) read(look func(*ledger.Ledger)) error {
 		return errBehind
 	}
 	look(b.ledger)
-	return b.ledger.Err()
+	return b.ledger.Store.Err()
 }

@@ -76,11 +76,11 @@ func (size traffic) pass(c *inproc.Cluster) {
 	fx.Must(0, codec.Decode(c.Genesis, &genesis))
 	l := fx.Must(ledger.Open(ledger.Options{Dir: filepath.Join(c.NodeDir(0), "data", "ledger")}, &genesis))
 	defer l.Close()
-	policy, index := l.Tip().State.Policy, l.Durable()
+	policy, index := l.History.Tip().State.Policy, l.History.Durable()
 	first := len(policy.Devices) - size.users
 	checkpoint := func(vouches ...format.Vouch) {
-		l.KeepVouches(vouches)
-		fx.Must(0, l.Checkpoint(func() error { return nil }))
+		l.History.KeepVouches(vouches)
+		fx.Must(0, l.Saver.Checkpoint(func() error { return nil }))
 	}
 	// The first user of the crowd signs for itself later.
 	last, counters := make([]format.Hash, size.users), make([]uint32, size.users)
@@ -96,7 +96,7 @@ func (size traffic) pass(c *inproc.Cluster) {
 			s.Device, s.Counter, s.Prev, s.Update.Time = format.DeviceID(first+user), counters[user], last[user], time.Now().UnixNano()
 			last[user], item.Entries = s.Hash(), append(item.Entries, ledger.Entry{Structure: s})
 		}
-		if e := l.Apply(index, []ledger.Item{item})[0]; len(e.Counted) != len(item.Entries) || e.Counted[0].Result.Status != format.OK {
+		if e := l.Writer.Apply(index, []ledger.Item{item})[0]; len(e.Counted) != len(item.Entries) || e.Counted[0].Result.Status != format.OK {
 			panic("an update failed")
 		}
 		if epoch%5000 == 0 {
@@ -104,7 +104,7 @@ func (size traffic) pass(c *inproc.Cluster) {
 		}
 	}
 	var vouches []format.Vouch
-	head := l.Head(l.Tip().Size())
+	head := l.History.Head(l.History.Tip().Size())
 	for _, d := range policy.Devices[first+1 : first+3] {
 		v, key := format.Vouch{Device: d.ID, Base: 1, Size: head.Size}, fx.Must(home.Dir(c.Home(policy.Users[d.User].Name)).Key(nil))
 		v.Signature = key.Sign(v.Claim(policy.Hash, head.Root))

@@ -63,7 +63,7 @@ func (n *Node) introduce(ctx context.Context, to format.Node) {
 		return
 	}
 	var later []format.Amendment
-	history{n}.read(func(l *ledger.Ledger) { later = l.Amendments(known+1, math.MaxUint64) })
+	history{n}.read(func(l *ledger.Ledger) { later = l.History.Amendments(known+1, math.MaxUint64) })
 	for i := range later {
 		if conn.Send(0, &later[i]) != nil {
 			return
@@ -82,7 +82,7 @@ func (n *Node) hearIntroduction(conn *wire.Conn) {
 	if conn.Realm == "" || hasOtherVoter && !status.Surveyed && (!status.Ready || r.markers.catchUp() != nil) {
 		return
 	}
-	policy := r.current.Load().ledger.Tip().State.Policy
+	policy := r.current.Load().ledger.History.Tip().State.Policy
 	// An old policy may have administrators who have been revoked since.
 	isBehind := len(policy.Nodes) < len(*n.members.Load()) || policy.Number < r.log.Load().Heard().Policy
 	if isBehind || n.isMember(conn.Peer) {
@@ -119,7 +119,7 @@ func (n *Node) heed(r *replica, news introduction) error {
 	if int(news.from) < len(*n.members.Load()) { // it has become known meanwhile
 		return nil
 	}
-	if news.base != r.current.Load().ledger.Tip().State.Policy.Hash { // the signer may have been revoked meanwhile
+	if news.base != r.current.Load().ledger.History.Tip().State.Policy.Hash { // the signer may have been revoked meanwhile
 		return nil
 	}
 	n.config.Logger.Error("this node's folder is from before other nodes were added; it serves nobody until it has caught up with them", "node", news.from)

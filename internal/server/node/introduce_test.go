@@ -113,7 +113,7 @@ func TestANodeThatKnowsItIsBehindHearsNoIntroduction(t *testing.T) {
 			if !heard {
 				return
 			}
-			th.introduce(conn, n.replica.Load().current.Load().ledger.Tip().State.Policy)
+			th.introduce(conn, n.replica.Load().current.Load().ledger.History.Tip().State.Policy)
 			for !n.isMember(th.node.Public()) && ctx.Err() == nil {
 				time.Sleep(10 * time.Millisecond)
 			}
@@ -138,7 +138,7 @@ func testAnIntroductionIsVoidOnceThePolicyHasChanged(t *testing.T) {
 	fx.Must(alice.Stat(ctx, "/"))
 
 	r := n.replica.Load()
-	before := r.current.Load().ledger.Tip().State.Policy
+	before := r.current.Load().ledger.History.Tip().State.Policy
 	conn, _ := th.call(ctx, t, n)
 	fx.Must(0, alice.SetRetention(ctx, time.Hour))
 	th.introduce(conn, before)

@@ -472,7 +472,7 @@ func (n *Node) Stats() Stats {
 		status.Trouble = fmt.Sprintf("it cannot write a checkpoint, and goes on by itself once it can: %.500v", *err)
 	}
 	switch {
-	case r.lacksRoom.Load() && (!status.Ready || b.ledger.Wants()):
+	case r.lacksRoom.Load() && (!status.Ready || b.ledger.Store.Wants()):
 		status.Trouble = "it has no room for the history that it lacks, and goes on by itself once there is; see ForkguardNodeBehind in docs/operating.md"
 	case r.catchingUp.Load():
 		status.Trouble = "it is catching up with the leader's ledger"

@@ -60,7 +60,7 @@ func (e *eraser) step() error {
 	if !e.Status().Ready {
 		return nil
 	}
-	policy := e.current.Load().ledger.Tip().State.Policy
+	policy := e.current.Load().ledger.History.Tip().State.Policy
 	if !slices.Equal(policy.Purged, e.forgotten) {
 		if err := e.log.Load().Forget(e.open, e.advance); err != nil {
 			return err

@@ -87,9 +87,9 @@ func (n *Node) openReplica() (*replica, error) {
 	log, err := raftlog.Open(raftlog.Config{
 		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
 		Machine: r, Logger: n.config.Logger, Pace: pace,
-		Digest: r.digest, Keep: n.config.keep, Refusal: n.refusal(), Failed: n.fail, Partial: r.current.Load().ledger.Partial(),
-		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
-		Term:       func() uint64 { return r.current.Load().ledger.Term() },
+		Digest: r.digest, Keep: n.config.keep, Refusal: n.refusal(), Failed: n.fail, Partial: r.current.Load().ledger.History.Partial(),
+		SetTerm:    func(term uint64) { r.current.Load().ledger.History.SetTerm(term) },
+		Term:       func() uint64 { return r.current.Load().ledger.History.Term() },
 		LastVoters: n.membership.lastVoters(), CommittedVoters: n.membership.committedVoters(n.cluster.ID), MayHaveRun: n.membership.mayHaveRun(),
 		MayBeACopy: n.membership.mayBeACopy, MustHear: n.membership.mustHear(), AwaitsIntroductions: true, IsLeftBehind: n.hasLeftBehind, IsCutOff: n.blocks.IsCutOff,
 		SaveVoters: func(last []format.NodeID, committed raftlog.CommittedVoters) error {
@@ -142,8 +142,8 @@ func (r *replica) serve(l *ledger.Ledger) {
 	})
 	zones := &zoneWatch{
 		self: n.self, leftOut: n.membership.leftOut, propose: r.Propose, sync: r.syncLog,
-		nodes:  func() []format.Node { return l.Tip().State.Policy.Nodes },
-		newest: l.Durable(), synced: map[format.NodeID]uint64{}, changed: make(chan struct{}),
+		nodes:  func() []format.Node { return l.History.Tip().State.Policy.Nodes },
+		newest: l.History.Durable(), synced: map[format.NodeID]uint64{}, changed: make(chan struct{}),
 	}
 	f := frontend.New(frontend.Config{
 		Self: n.self, Key: n.key, Ledger: l, Log: r, Blocks: n.blocks, Census: counting, Logger: n.config.Logger,
@@ -199,14 +199,14 @@ func (r *replica) membersChanged() {
 	defer r.membersMu.Unlock()
 	log := r.log.Load()
 	caughtUp := log.Status().Ready // first, so that the policy is at least as new
-	policy := r.current.Load().ledger.Tip().State.Policy
+	policy := r.current.Load().ledger.History.Tip().State.Policy
 	log.SetMembers(r.node.setMembers(policy, caughtUp))
 }
 
 // Propose and Status are the front's view of the log.
 func (r *replica) Propose(item []byte) error {
 	// A ledger that has halted may have answered the frontend's checks as if a part of the tree were empty.
-	if log := r.log.Load(); log != nil && !r.current.Load().ledger.Halted() {
+	if log := r.log.Load(); log != nil && !r.current.Load().ledger.Tree.Halted() {
 		return log.Propose(item)
 	}
 	return raftlog.ErrBusy
@@ -233,7 +233,7 @@ func (r *replica) Status() frontend.LogStatus {
 	}
 	s := log.Status()
 	status := frontend.LogStatus{Ready: s.Ready, Leader: s.HasLeader && s.Leader == r.node.self, Voter: s.Voter}
-	isStuck := r.stalled.Load() != nil || r.current.Load().ledger.Halted()
+	isStuck := r.stalled.Load() != nil || r.current.Load().ledger.Tree.Halted()
 	if isStuck || r.node.hasWorkingRival() || r.awaitingCheckpoint.Load() && r.node.blocks.Stats().Full {
 		status.Ready = false // so that its clients go elsewhere
 	}
@@ -257,7 +257,7 @@ func (r *replica) awaitCheckpoint(l *ledger.Ledger) {
 		select {
 		case <-r.open.Done():
 			return
-		case <-l.Failed():
+		case <-l.Store.Failed():
 			return
 		case <-time.After(checkpointEvery):
 		}
@@ -266,14 +266,14 @@ func (r *replica) awaitCheckpoint(l *ledger.Ledger) {
 
 func (r *replica) digest() []byte {
 	l := r.current.Load().ledger
-	if l.Halted() { // so it has passed over entries
+	if l.Tree.Halted() { // so it has passed over entries
 		return nil
 	}
-	head := l.Head(l.Tip().Size())
+	head := l.History.Head(l.History.Tip().Size())
 	return codec.Encode(&head)
 }
 
-func (r *replica) Durable() uint64 { return r.current.Load().ledger.Durable() }
+func (r *replica) Durable() uint64 { return r.current.Load().ledger.History.Durable() }
 
 // withLedger keeps the ledger open while use runs, which must end once r.open has.
 func (r *replica) withLedger(use func(*ledger.Ledger) error) error {
@@ -294,7 +294,7 @@ func (r *replica) backup(w io.Writer) error {
 	if err := r.checkpoint(); err != nil {
 		return err
 	}
-	return r.withLedger(func(l *ledger.Ledger) error { return l.Snapshot(w) })
+	return r.withLedger(func(l *ledger.Ledger) error { return l.Store.Snapshot(w) })
 }
 
 func (r *replica) checkpoint() error {
@@ -304,11 +304,11 @@ func (r *replica) checkpoint() error {
 	if b.frontend.Closed() {
 		return nil
 	}
-	err := roomFor(b.ledger.Backlog(), r.node.config.DataDir)
+	err := roomFor(b.ledger.History.Backlog(), r.node.config.DataDir)
 	if err == nil {
-		began, before := time.Now(), b.ledger.Durable()
-		err = b.ledger.Checkpoint(r.node.blocks.Sync)
-		if b.ledger.Durable() != before {
+		began, before := time.Now(), b.ledger.History.Durable()
+		err = b.ledger.Saver.Checkpoint(r.node.blocks.Sync)
+		if b.ledger.History.Durable() != before {
 			r.node.meters.Checkpoint.Since(began)
 		}
 	}
@@ -338,8 +338,8 @@ func (r *replica) checkpointLoop() {
 		select {
 		case <-r.open.Done():
 			return
-		case <-l.Failed():
-			r.damaged <- l.Err()
+		case <-l.Store.Failed():
+			r.damaged <- l.Store.Err()
 			return
 		case <-ticker.C:
 			ticker.Reset(pause())

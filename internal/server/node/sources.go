@@ -21,7 +21,7 @@ func (n *Node) serveSupply(conn *wire.Conn) {
 			return errBehind
 		}
 		defer context.AfterFunc(r.open, func() { conn.Close() })()
-		return r.withLedger(func(l *ledger.Ledger) error { return l.Give(w, request) })
+		return r.withLedger(func(l *ledger.Ledger) error { return l.Giver.Give(w, request) })
 	}
 	if err := supply.Serve(n.open, conn, append([]ledger.GiveFunc{inUse}, n.shelf.givers()...)); err != nil {
 		n.config.Logger.Debug("a request for history has failed", "error", err)

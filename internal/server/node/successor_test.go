@@ -90,7 +90,7 @@ func (p *pair) save(path string) uint64 {
 	alice := fx.Must(client.Open(p.ctx, client.Options{Home: p.home}))
 	fx.Must(alice.WriteFile(p.ctx, path, nil))
 	fx.Must(0, alice.Close(p.ctx))
-	index := max(p.replica(0).current.Load().ledger.Durable(), p.replica(1).current.Load().ledger.Durable()) + 1
+	index := max(p.replica(0).current.Load().ledger.History.Durable(), p.replica(1).current.Load().ledger.History.Durable()) + 1
 	for i := range p.nodes {
 		r := p.replica(i)
 		p.waitFor("the log is compacted", func() bool {
@@ -110,11 +110,11 @@ func (p *pair) mend(node int) {
 }
 
 func (p *pair) head(node int) format.Head {
-	return fx.Must(p.replica(node).current.Load().ledger.Target()).Head
+	return fx.Must(p.replica(node).current.Load().ledger.History.Target()).Head
 }
 
 func (p *pair) holds(node int, head format.Head) bool {
-	return p.replica(node).current.Load().ledger.Contains(head)
+	return p.replica(node).current.Load().ledger.History.Contains(head)
 }
 
 // If all nodes took older ledgers, none would have the updates in between.
@@ -139,7 +139,7 @@ func TestASuccessorStandsWhereTheDamagedLedgerStood(t *testing.T) {
 			if now := p.replica(0).Durable(); now < index || !p.holds(0, head) || p.nodes[0].damaged.Load() {
 				t.Errorf("the ledger has gone from entry %d to %d", index, now)
 			}
-			p.waitFor("it has its history", func() bool { return !p.replica(0).current.Load().ledger.Wants() })
+			p.waitFor("it has its history", func() bool { return !p.replica(0).current.Load().ledger.Store.Wants() })
 		})
 	}
 }
@@ -211,7 +211,7 @@ func testResumingLeavesANodeAloneThatHasCaughtUp(t *testing.T) {
 	p := startPair(t)
 	p.save("/file")
 	n, r := p.nodes[0], p.replica(0)
-	fx.Must(0, n.resume(p.ctx, r, fx.Must(r.current.Load().ledger.Target())))
+	fx.Must(0, n.resume(p.ctx, r, fx.Must(r.current.Load().ledger.History.Target())))
 	if p.replica(0) != r || n.shelf.has(successorFolder) {
 		t.Error("the node has restarted its replica, and dropped its clients")
 	}
@@ -361,7 +361,7 @@ func testANodeThatWasAwayGoesOnInItsOwnLedger(t *testing.T) {
 	p.start(1)
 	own, head := p.replica(1).current.Load().ledger, p.head(0)
 	p.waitFor("node 1 has caught up", func() bool { return p.nodes[1].Stats().Log.Ready && p.holds(1, head) })
-	if p.replica(1).current.Load().ledger != own || own.Wants() {
+	if p.replica(1).current.Load().ledger != own || own.Store.Wants() {
 		t.Error("it has not replayed what it missed")
 	}
 	p.save("/later")

@@ -58,11 +58,11 @@ func (s *survivor) Report() (rebuild.Report, error) {
 		return report, err
 	}
 	err := history{n}.read(func(l *ledger.Ledger) {
-		tip := l.Tip()
-		report.Head = l.Head(tip.Size())
-		report.Partial = l.Partial()
-		report.Index = l.Durable()
-		report.Term = l.Term()
+		tip := l.History.Tip()
+		report.Head = l.History.Head(tip.Size())
+		report.Partial = l.History.Partial()
+		report.Index = l.History.Durable()
+		report.Term = l.History.Term()
 		report.Policy = tip.State.Policy.Number
 		report.Listed = tip.State.Policy.Nodes
 	})

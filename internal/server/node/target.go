@@ -22,7 +22,7 @@ const (
 func (r *replica) Snapshot(w io.Writer) error {
 	var target *ledger.Target
 	err := r.withLedger(func(l *ledger.Ledger) (err error) {
-		target, err = l.Target()
+		target, err = l.History.Target()
 		return err
 	})
 	if err == nil {
@@ -50,7 +50,7 @@ func (r *replica) Restore(snapshot io.Reader) error {
 	}
 	n, old := r.node, r.current.Load()
 	r.exclusively(old.stop)
-	leapt, err := old.ledger.CatchUp(&target, n.fetch(r.open, roomToCatchUp, n.peerSources(r.open), n.shelfSources()))
+	leapt, err := old.ledger.Taker.CatchUp(&target, n.fetch(r.open, roomToCatchUp, n.peerSources(r.open), n.shelfSources()))
 	r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC))
 	if failure := r.serveAgain(old, leapt, errors.Is(err, ledger.ErrOtherHistory)); failure != nil {
 		n.fail(failure)

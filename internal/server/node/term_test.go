@@ -28,7 +28,7 @@ func testANodesLedgerRecordsTheTermOfItsLastEntry(t *testing.T) {
 	fx.Must(0, codec.Decode(c.Genesis, &genesis))
 	l := fx.Must(ledger.Open(ledger.Options{Dir: filepath.Join(c.NodeDir(0), "data", "ledger")}, &genesis))
 	defer l.Close()
-	if term := l.Term(); term < max(first, 1) {
+	if term := l.History.Term(); term < max(first, 1) {
 		t.Errorf("the ledger has term %d, though the file was saved in term %d or later", term, first)
 	}
 }

@@ -23,7 +23,7 @@ func TestANodeIsReachedThoughEveryHandshakeIsSlow(t *testing.T) {
 	listener := fx.Must(loopback.Listen())
 	defer listener.Close()
 	go wire.NewEndpoint(team.Node, nil).Serve(t.Context(), listener, []wire.Service{supply.Service}, func(conn *wire.Conn) {
-		supply.Serve(t.Context(), conn, []ledger.GiveFunc{server.Give})
+		supply.Serve(t.Context(), conn, []ledger.GiveFunc{server.Giver.Give})
 	})
 	client := &supply.Client{Endpoint: wire.NewEndpoint(team.Node, func(ctx context.Context, addr string) (net.Conn, error) {
 		select {
