@@ -20,7 +20,7 @@ func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, hor
 	margin := c.Blocks.SweepMargin()
 	idleSince, endsSlowdown := c.slowdown.limit(unusedSince.Add(-margin))
 	idle := c.growth.sizeBy(idleSince)
-	reached, kept := min(c.Ledger.Pruner.PrunedTo(), c.Ledger.History.SavedHorizon()), contents(c.keptContents)
+	reached, kept := min(c.Ledger.Pruner.PrunedTo(), c.Ledger.History.SavedHorizon()), rootWalk(c.keptContents)
 	// While the horizon is warm, the ledger keeps the states that lead to it from a checkpoint. If it has come to rest, so would their files.
 	isAtRest := horizon == c.Ledger.History.Horizon()
 	isUnswept := max(reached, c.Swept.Load(), 1) < horizon
@@ -43,15 +43,15 @@ func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, hor
 	return freed, err
 }
 
-// contents visits the roots of the blocks that a sweep must spare.
-type contents func(pace func() error, visit ledger.ContentFunc) error
+// A rootWalk visits the roots of the blocks that a sweep must spare.
+type rootWalk func(pace func() error, visit ledger.ContentFunc) error
 
 func (c *Collector) keptContents(pace func() error, visit ledger.ContentFunc) error {
 	return c.Ledger.Lister.Contents(c.scratchFrom, pace, visit)
 }
 
 // servedContents are those that clients may ask for, and the scratch files from a checkpoint on, which they may still be reading.
-func (c *Collector) servedContents(recent uint64) contents {
+func (c *Collector) servedContents(recent uint64) rootWalk {
 	return func(pace func() error, visit ledger.ContentFunc) error {
 		if err := c.Ledger.Lister.ContentsSince(recent, pace, visit); err != nil {
 			return err
@@ -63,7 +63,7 @@ func (c *Collector) servedContents(recent uint64) contents {
 // sweep frees the blocks that the last checkpoint and its history do not refer
 // to, and that were last used before a time. That checkpoint's fence voids any
 // later update whose blocks were not checked, and so used, after that time.
-func (c *Collector) sweep(ctx context.Context, unusedSince time.Time, kept contents) (freed int, err error) {
+func (c *Collector) sweep(ctx context.Context, unusedSince time.Time, kept rootWalk) (freed int, err error) {
 	s := new(candidates)
 	var listing sync.Mutex
 	err = c.Blocks.Sweep(ctx, func(h format.Hash) bool {
@@ -83,7 +83,7 @@ func (c *Collector) sweep(ctx context.Context, unusedSince time.Time, kept conte
 
 const indexTimeout = 30 * time.Second
 
-func (c *Collector) markLive(ctx context.Context, s *candidates, kept contents) error {
+func (c *Collector) markLive(ctx context.Context, s *candidates, kept rootWalk) error {
 	// An old version's index is gone if another node has swept up to a later horizon.
 	var anyGone atomic.Bool
 	unlessGone := func(ctx context.Context, h format.Hash) ([]byte, error) {

@@ -102,7 +102,7 @@ func TestAReplayKeepsItsViewAcrossEmptyEpochs(t *testing.T) {
 		s.idle(2)
 	}
 	s.Restart()
-	s.ForgetThePast()
+	s.Past.Forget()
 	if epochs := fx.Must(s.Archive().Epochs(5, 50)); len(epochs) != 45 || s.OldViews() != 1 {
 		t.Errorf("%d epochs took %d states from the disk", len(epochs), s.OldViews())
 	}

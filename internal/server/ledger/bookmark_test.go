@@ -53,7 +53,7 @@ func TestALedgerThatHasLostACheckpointInTheMiddleIsDamaged(t *testing.T) {
 	defer whole.Close()
 	fx.Must(0, whole.Saver.Checkpoint(nothing))
 	hashes := giverFunc(func(w io.Writer, r *ledger.Request) error {
-		if r.AsksForRun() {
+		if ledger.AsksForRun(r) {
 			return ledger.GiveNothing(w)
 		}
 		return whole.Giver.Give(w, r)

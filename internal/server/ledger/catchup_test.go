@@ -128,7 +128,7 @@ func (w *wanderer) wander(steps int, mayExpire bool) {
 		served := w.History.Horizon() + w.rand.Uint64N(w.Size()-w.History.Horizon()+1)
 		switch n := w.rand.IntN(28); {
 		case n < 3:
-			w.EndLoan()
+			w.Store.EndLoan()
 			w.prune()
 		case n < 5 && mayExpire:
 			w.snapshot(uint32(w.rand.IntN(min(len(w.client.Policy.Snapshots)+1, 3))), uint64(min(w.rand.IntN(4), 1))*served)
@@ -329,7 +329,7 @@ func TestAStateThatCameOnlyInPartLeavesNoTrace(t *testing.T) {
 	l := fx.Must(ledger.Open(o, &a.team.Genesis))
 	levels := 0
 	_, err := l.Taker.CatchUp(fx.Must(a.History.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
-		if r.AsksForDirs() {
+		if ledger.AsksForDirs(r) {
 			levels++
 		}
 		if levels < 2 {
@@ -388,7 +388,7 @@ func TestNothingIsTakenThatDoesNotMatchTheHead(t *testing.T) {
 		return giverFunc(func(w io.Writer, r *ledger.Request) error {
 			var answer bytes.Buffer
 			fx.Must(0, a.Giver.Give(&answer, r))
-			if r.IsCheckedByHashes() {
+			if ledger.IsCheckedByHashes(r) {
 				answer.Bytes()[at%answer.Len()] ^= 1
 			}
 			_, err := answer.WriteTo(w)
@@ -437,10 +437,10 @@ func TestANewLedgerFetchesTheResultsThatADeviceIsOwed(t *testing.T) {
 	defer l.Close()
 	remains := s.AsRemains()
 	backfill(l, giverFunc(func(w io.Writer, r *ledger.Request) error {
-		if !r.AsksForRun() {
+		if !ledger.AsksForRun(r) {
 			return s.Giver.Give(w, r)
 		}
-		return remains.Give(w, r.StartingAt(s.History.Horizon()-1))
+		return remains.Give(w, ledger.StartingAt(r, s.History.Horizon()-1))
 	}))
 	fx.Must(l.Pruner.Prune(unpaced))
 	if _, _, err := l.Past.Find(away.Device, 1); !errors.Is(err, ledger.ErrWanted) || !l.History.Lack().IsZero() {
@@ -461,7 +461,7 @@ func TestAStateIsNotPrunedWhileItIsBeingFetched(t *testing.T) {
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	target := fx.Must(a.History.Target())
 	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, target, from(giverFunc(func(w io.Writer, r *ledger.Request) error {
-		if r.AsksForDirs() {
+		if ledger.AsksForDirs(r) {
 			a.save(fx.Update(a.client.Policy, fx.Do(format.RemoveTree, "d")), 0)
 			a.prune()
 			a.limit(ledger.Limits{Horizon: a.Size()})
@@ -510,7 +510,7 @@ func TestEpochsThatHaveExpiredOnlyElsewhereStayWanted(t *testing.T) {
 	a.save(fx.Update(a.client.Policy, a.write("file")), 0)
 	a.prune()
 	a.limit(ledger.Limits{Horizon: a.Size()})
-	a.EndLoan()
+	a.Store.EndLoan()
 	a.prune()
 	if backfill(l, a.Ledger); len(l.History.Lack().Epochs) == 0 {
 		t.Errorf("it lacks only %q", l.History.Lack())

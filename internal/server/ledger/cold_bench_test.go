@@ -56,7 +56,7 @@ func BenchmarkCold(b *testing.B) {
 		s.timed("naming all live blocks", func() { fx.Must(0, s.Lister.Contents(0, nothing, ignore)) })
 	}()
 	for range 5 {
-		s.ForgetThePast()
+		s.Past.Forget()
 		size := first + rand.Uint64N(s.History.Chain().End()-first)
 		s.timed(fmt.Sprint("the state at ", size), func() { fx.Must(s.Archive().OldState(size, s.History.Tip().Size(), []format.Query{{Path: s.some()}})) })
 	}

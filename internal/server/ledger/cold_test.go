@@ -56,7 +56,7 @@ func newCooler(w *wanderer) *cooler {
 	c := &cooler{w, newBlockStore()}
 	c.Options.Blocks = c.get
 	if w.rand.IntN(3) == 0 {
-		c.Options.TakeAllDirsForHuge(2)
+		ledger.TakeAllDirsForHuge(&c.Options, 2)
 	}
 	c.Restart()
 	return c
@@ -83,7 +83,7 @@ func (c *cooler) coolAll() {
 }
 
 func (c *cooler) sweep() {
-	c.EndLoan()
+	c.Store.EndLoan()
 	c.prune()
 	live := c.live()
 	maps.DeleteFunc(c.blockStore.blocks, func(h format.Hash, _ []byte) bool { return !live[h] })

@@ -13,14 +13,15 @@ const (
 	epochCost = 2 << 20
 	// MaxEpochBytes bounds an epoch's structures and witness together.
 	MaxEpochBytes = epochCost + state.MaxBytes
-	// readsCost is the size at which a reply takes no further read.
-	readsCost = 4 << 20
-
-	// costPerWeight turns a cost into the unit of Weight, as a measure of memory.
-	costPerWeight = 8 << 10
 	// Only structures that cost more than this count towards their user's usage.
 	lightCost = 16 << 10
 )
+
+// readsCost is the size at which a reply takes no further read.
+const readsCost = 4 << 20
+
+// costPerWeight turns a cost into the unit of Weight, as a measure of memory.
+const costPerWeight = 8 << 10
 
 // usage is what each user's heavy structures have cost, in one entry of the log.
 type usage struct {

@@ -145,8 +145,8 @@ func TestALedgerIsMadeFromTwoWhoseBadBlocksAlternateOrAreNeighbours(t *testing.T
 type miser struct{ giver }
 
 func (m miser) Give(w io.Writer, r *ledger.Request) error {
-	if r.AsksForRun() {
-		r = r.Narrowed(2)
+	if ledger.AsksForRun(r) {
+		r = ledger.Narrowed(r, 2)
 	}
 	return m.giver.Give(w, r)
 }

@@ -220,6 +220,7 @@ type dirChecker struct {
 	subdirs []dirItem
 }
 
+// newDirChecker returns one that has seen no item.
 func newDirChecker() *dirChecker { return &dirChecker{trie: trieBuilder{part: hashPart}} }
 
 func hashPart(items []dirItem, depth int) (*merkle.Node, error) {

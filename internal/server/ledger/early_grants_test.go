@@ -36,7 +36,7 @@ func TestARenumberedLedgerHasNoGrantsOfEpochsThatItLacks(t *testing.T) {
 		if isDead {
 			return io.ErrUnexpectedEOF
 		}
-		isDead = r.AsksForGrants()
+		isDead = ledger.AsksForGrants(r)
 		return a.Giver.Give(w, r)
 	})
 	l, _, _ = catchUp(o, &a.team.Genesis, fx.Must(a.History.Target()), from(diesAfterTheGrants))

@@ -24,8 +24,6 @@ import (
 const (
 	// leavesPerPass bounds the items in one such range. That many hashedItems take 120 MB. A small node takes fewer.
 	leavesPerPass = 1 << 21
-	// A range is split no further than this, since all of its items may have one tag.
-	maxPassDepth = 16
 	// A goroutine takes this many bytes of pages, or at least this many leaves.
 	hashedAtOnce, outlinedAtOnce = 1 << 20, 1 << 16
 	// An outline takes about outlineLeafBytes for each leaf.
@@ -33,6 +31,9 @@ const (
 	// keptPartBytes is enough for the parts that one epoch looks at.
 	keptPartBytes = 16 << 20
 )
+
+// maxPassDepth is how far a range of tags is split at most, since all of its items may have one tag.
+const maxPassDepth = 16
 
 // A hugeDir is such a directory.
 type hugeDir struct {

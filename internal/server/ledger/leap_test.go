@@ -54,8 +54,8 @@ func present(l *ledger.Ledger) map[format.Hash]bool {
 // The first source breaks off in each answer, so a part of the directory is written in vain.
 func TestALargeDirectoryIsGivenTakenAndLoadedInRanges(t *testing.T) {
 	a, away := newAging(t), ledger.Options{Dir: "away", FS: vfs.NewMem(), TreeMemory: 4 << 20}
-	a.Options.ReadDirsInRangesOf(100 << 10)
-	away.ReadDirsInRangesOf(70 << 10)
+	ledger.ReadDirsInRangesOf(&a.Options, 100<<10)
+	ledger.ReadDirsInRangesOf(&away, 70<<10)
 	a.Restart()
 	halting := giverFunc(func(w io.Writer, r *ledger.Request) error {
 		var answer bytes.Buffer
@@ -64,7 +64,7 @@ func TestALargeDirectoryIsGivenTakenAndLoadedInRanges(t *testing.T) {
 		return io.ErrUnexpectedEOF
 	})
 	both := ledger.Fetch{Sources: []ledger.Source{func(r *ledger.Request, read func(io.Reader) bool) error {
-		if r.AsksForDirs() {
+		if ledger.AsksForDirs(r) {
 			from(halting).Sources[0](r, read)
 		}
 		return from(a.Ledger).Sources[0](r, read)
@@ -111,7 +111,7 @@ func TestALargeDirectoryIsGivenFromBetweenTwoCheckpoints(t *testing.T) {
 	a.save(fx.Update(a.client.Policy, a.write("later")), 0)
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	dirsFromAnother := giverFunc(func(w io.Writer, r *ledger.Request) error {
-		if r.AsksForDirs() {
+		if ledger.AsksForDirs(r) {
 			return a.Giver.Give(w, r)
 		}
 		return twin.Giver.Give(w, r)

@@ -37,7 +37,7 @@ var errImage = errors.New("the tree's pages do not lead to the checkpoint")
 
 // loadTree starts the ledger's tries, which must be empty, at the checkpoint that ends with a header.
 func (t *Tree) loadTree(h *format.Header, name string) (*triestore.Version, error) {
-	files := t.db.options.paging(name)
+	files := paging(t.db.options, name)
 	var isLoaded atomic.Bool
 	files.Failed = func(err error) {
 		if isLoaded.Load() {

@@ -19,7 +19,7 @@ func (a *aging) joinWithoutAmendments(kept func(format.Amendment) format.Amendme
 	a.Order([]ledger.Entry{{Structure: signed.Structure, Grants: []format.Grant{{Device: 0, Key: 0}}}})
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	damaged := giverFunc(func(w io.Writer, r *ledger.Request) error {
-		if r.AsksForAmendments() {
+		if ledger.AsksForAmendments(r) {
 			return ledger.GiveNothing(w)
 		}
 		return a.Giver.Give(w, r)

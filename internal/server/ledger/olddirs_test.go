@@ -125,7 +125,7 @@ func TestAHugeOldDirectoryGivesTheSameProofsAsAnyOther(t *testing.T) {
 	}
 	want := prove()
 	for _, leavesPerPass := range []int{1, 49, 1000} {
-		s.Options.TakeAllDirsForHuge(leavesPerPass)
+		ledger.TakeAllDirsForHuge(&s.Options, leavesPerPass)
 		if !bytes.Equal(prove(), want) {
 			t.Errorf("the proofs differ with %d leaves in a pass", leavesPerPass)
 		}
@@ -136,14 +136,14 @@ func TestEveryOldStateCanBeReadAsAHugeOne(t *testing.T) {
 	s, r := newStory(t), rand.New(rand.NewPCG(1, 2))
 	s.wander(r, 100)
 	s.checkpoint()
-	s.Options.TakeAllDirsForHuge(2)
+	ledger.TakeAllDirsForHuge(&s.Options, 2)
 	s.Restart()
 	s.review(r)
 }
 
 func TestAHugeDirectoryThatIsPrunedDuringAReadIsNotTakenForDamage(t *testing.T) {
 	s, sizes, queries := layeredStory(t)
-	s.Options.TakeAllDirsForHuge(1000)
+	ledger.TakeAllDirsForHuge(&s.Options, 1000)
 	s.Restart()
 	fx.Must(s.Archive().OldState(sizes[0], s.Size(), queries[:1]))
 	view := fx.Must(s.Past.View(sizes[0]))

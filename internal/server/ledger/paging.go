@@ -24,7 +24,7 @@ var ErrPages = triestore.ErrUnreadable
 // These name the files of the present tree, and of one in which old epochs are replayed.
 const presentTree, pastTree = "tree", "past-tree"
 
-func (o Options) paging(name string) triestore.Paging {
+func paging(o Options, name string) triestore.Paging {
 	const withoutBudget = 4 << 30
 	memory := cmp.Or(o.TreeMemory, heap.NodeBudget().Tree, withoutBudget)
 	if name == pastTree {
@@ -188,7 +188,7 @@ func (t *Tree) closeTree() error {
 
 // dropTree is closeTree for one that will not be opened again.
 func (t *Tree) dropTree(name string) error {
-	files := t.db.options.paging(name)
+	files := paging(t.db.options, name)
 	return errors.Join(t.closeTree(), files.Remove())
 }
 

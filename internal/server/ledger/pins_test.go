@@ -134,7 +134,7 @@ func TestAPinWhoseOwnerIsLostStays(t *testing.T) {
 	source.applyRest(log)
 	r.applyRest(log[:1])
 	fx.Must(0, source.Saver.Checkpoint(nothing))
-	fx.Must(r.Taker.CatchUp(fx.Must(source.History.Target()).WithoutOwners(), from(source)))
+	fx.Must(r.Taker.CatchUp(ledger.WithoutOwners(fx.Must(source.History.Target())), from(source)))
 	r.Writer.Apply(4, []ledger.Item{{Releases: []format.Release{{Device: 0, View: r.History.Head(4)}}}})
 	if got, want := listedPins(r.Ledger), []format.Head{r.History.Head(2), r.History.Head(3), r.History.Head(4)}; !slices.Equal(got, want) {
 		t.Errorf("the pins are %v, want %v", got, want)

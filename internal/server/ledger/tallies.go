@@ -7,10 +7,10 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 )
 
-const (
-	// One epoch in keptTallies keeps its tally for as long as its header, for deltas to start from.
-	keptTallies = 256
-	// These are about the bytes of an epoch's summary, and of a pin and a device in a tally's delta.
+// One epoch in keptTallies keeps its tally for as long as its header, for deltas to start from.
+const keptTallies = 256
+
+const ( // These are about the bytes of an epoch's summary, and of a pin and a device in a tally's delta.
 	summaryBytes, pinBytes, seenBytes = 33, 34, 3
 	// A client keeps its summaries, and puts them in its notes. It gets a new tally once they take
 	// windowTallies times the bytes of that, and at least minWindowBytes.

@@ -195,3 +195,17 @@ func (past *Past) noteFloor(checkpoint uint64) { past.shared.floor.Store(checkpo
 
 // noteCopies gives the sizes of the cold snapshots whose copies are spared.
 func (past *Past) noteCopies(sizes []uint64) { past.shared.copies.Store(&sizes) }
+
+// CachedViews counts the old states that are at hand.
+func (past *Past) CachedViews() int {
+	past.views.mu.Lock()
+	defer past.views.mu.Unlock()
+	return len(past.views.used)
+}
+
+// Forget empties the caches of old states, of epochs and of cold history. Nothing else may use the past meanwhile.
+func (past *Past) Forget() {
+	past.views.clear()
+	past.shared.pages.shrink(0)
+	past.epochs.shrink(0)
+}

@@ -84,9 +84,9 @@ func (size traffic) pass(c *inproc.Cluster) {
 	}
 	// The first user of the crowd signs for itself later.
 	last, counters := make([]format.Hash, size.users), make([]uint32, size.users)
-	for epoch, made := 1, 0; epoch <= size.epochs; epoch++ {
-		item := ledger.Item{Tickets: format.BlockHash(binary.AppendVarint(nil, int64(epoch)))}
-		for ; made < size.updates*epoch/size.epochs; made++ {
+	for number, made := 1, 0; number <= size.epochs; number++ {
+		item := ledger.Item{Tickets: format.BlockHash(binary.AppendVarint(nil, int64(number)))}
+		for ; made < size.updates*number/size.epochs; made++ {
 			user, file := 1+rand.N(size.users-1), rand.N(size.files)
 			dir := fmt.Sprint(file / 300)
 			write := fx.Write(fmt.Sprint(dir, "/", file), 0)
@@ -99,7 +99,7 @@ func (size traffic) pass(c *inproc.Cluster) {
 		if e := l.Writer.Apply(index, []ledger.Item{item})[0]; len(e.Counted) != len(item.Entries) || e.Counted[0].Result.Status != format.OK {
 			panic("an update failed")
 		}
-		if epoch%5000 == 0 {
+		if number%5000 == 0 {
 			checkpoint()
 		}
 	}
