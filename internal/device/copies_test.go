@@ -12,7 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // twin returns a copy of Bob's home as it is now, with what is in its journal.
@@ -32,7 +32,7 @@ func (s *stage) expire() {
 	c, _ := s.view()
 	c.Pending = nil
 	fx.Must(0, s.send(s.Answer(c, nil, s.Size(), nil)))
-	s.Limit(ledger.Limits{Horizon: s.Size()})
+	s.Limit(epoch.Limits{Horizon: s.Size()})
 	fx.Must(0, s.Saver.Checkpoint(unpaced))
 	fx.Must(s.Pruner.Prune(unpaced))
 	s.Restart()

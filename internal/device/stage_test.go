@@ -16,7 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // Alice is the administrator, and Bob the device under test.
@@ -260,7 +260,7 @@ func (s *stage) answer() {
 }
 
 func (s *stage) void(op *verify.Op) {
-	s.Order([]ledger.Entry{{Structure: op.Structure, Void: true}})
+	s.Order([]epoch.Entry{{Structure: op.Structure, Void: true}})
 }
 
 // serve is an honest server for as long as work takes.

@@ -11,7 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // A trial is a client that awaits answers, and a good reply to it.
@@ -33,7 +33,7 @@ func trials(t testing.TB) (scene, []trial) {
 	s.Base = b.Size()
 	s.OrderOps(append(reads, b.SignCounted(fx.Update(b.Policy, fx.Write("d/g", 2))), b.SignCounted(fx.Update(b.Policy, fx.Do(format.Remove, "d"))))...)
 	list := []trial{{*b, numbered(reads), codec.Encode(s.atBase(b, reads...))}}
-	s.Base = ledger.OwnBase
+	s.Base = epoch.OwnBase
 	s.amend(v.alice, format.Edits{})
 	v.write()
 	s.Ticket(reads[0])

@@ -8,7 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 type spoilers map[string]func(*proof.Reply)
@@ -240,7 +240,7 @@ func TestSealedOnceAViewCoversAllThatFinished(t *testing.T) {
 	s, a := newScene(t), team.Client(alice)
 	early := a.SignCounted(seal)
 	s.read(a, stat("f"))
-	s.Order([]ledger.Entry{{Structure: early.Structure}})
+	s.Order([]epoch.Entry{{Structure: early.Structure}})
 	if s.sync(a); a.Sealed() {
 		t.Error("sealed by a structure that was signed before the read")
 	}

@@ -11,7 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // The devices. Alice is the administrator, and Mallory has two.
@@ -114,7 +114,7 @@ func (s scene) jump(c *verify.Client, reads ...*verify.Op) *proof.Reply {
 	return sent(s.Answer(c, s.vouched(s.Size(), mallory, oscar), 0, numbered(reads)))
 }
 
-func (s scene) vouched(size uint64, by ...format.DeviceID) *ledger.Vouched {
+func (s scene) vouched(size uint64, by ...format.DeviceID) *reply.Vouched {
 	var vouches []format.Vouch
 	for _, d := range by {
 		vouches = append(vouches, s.Vouch(d, s.Size()))

@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 func visitAll(w *merkle.Walk, trie *merkle.Node) {
@@ -32,7 +33,7 @@ func TestFrozenTreesMoveIntoPages(t *testing.T) {
 			if strings.Contains(archive, "cluster-") {
 				node = "n0"
 			}
-			o := ledger.Options{Dir: filepath.Join(dir, node, "data", "ledger"), Upgrade: true, TreeMemory: 1}
+			o := store.Options{Dir: filepath.Join(dir, node, "data", "ledger"), Upgrade: true, TreeMemory: 1}
 			l := fx.Must(ledger.Open(o, &genesis))
 			for deadline := time.Now().Add(time.Minute); l.Tree.PageStats().Bytes == 0 && time.Now().Before(deadline); {
 				time.Sleep(time.Millisecond)

@@ -18,7 +18,7 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/frontend"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // kinds are the values that are decoded whole. The rest are parts of these.
@@ -33,7 +33,7 @@ var kinds = []codec.Value{
 	new(format.Vouch), new(format.Head),
 	new(verify.Note), new(verify.Alarm), new(verify.Progress), new(verify.VectorCheckpoint), new(state.Policy),
 	new(format.Receipt), new(format.PinChanges), new(format.Tally), new(verify.Window), new(verify.WindowDelta), new(verify.PinConflict),
-	new(proof.Excerpt), new(ledger.Item), new(ledger.Limits), new(frontend.PeerMsg), new(home.Comparison),
+	new(proof.Excerpt), new(epoch.Item), new(epoch.Limits), new(frontend.PeerMsg), new(home.Comparison),
 }
 
 var team = fx.NewTeam(0, 1)

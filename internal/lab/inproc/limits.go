@@ -2,11 +2,11 @@ package inproc
 
 import (
 	"forkguard.dev/forkguard/internal/server/frontend"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // Limits returns those in force at node i, which must be running.
-func (c *Cluster) Limits(i int) ledger.Limits {
+func (c *Cluster) Limits(i int) epoch.Limits {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.nodes[i].Frontend().Ledger.History.Limits()

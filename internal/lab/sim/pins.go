@@ -9,7 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // signRelease has a device send a read with no queries.
@@ -20,7 +20,7 @@ func (w *world) signRelease(d *device) {
 
 // chooseBase says where a branch's next epochs raise the base to.
 func (w *world) chooseBase(b *branch) {
-	b.Base = pick(w, []uint64{ledger.OwnBase, 0, b.Size(), 1 + w.Uint64N(b.Size())})
+	b.Base = pick(w, []uint64{epoch.OwnBase, 0, b.Size(), 1 + w.Uint64N(b.Size())})
 }
 
 // ticketAgain gives new tickets for all that a device awaits, as a node does once the base has risen.

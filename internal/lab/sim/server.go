@@ -9,7 +9,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // A branch is one of the histories that the servers keep. Honest ones keep one.
@@ -28,7 +29,7 @@ type vouch struct {
 // orderOn makes an epoch of whatever it is given. With voids, it voids some.
 func (w *world) orderOn(b *branch, ops []*verify.Op, voids bool) {
 	var (
-		entries []ledger.Entry
+		entries []epoch.Entry
 		reads   []*verify.Op
 		void    = make([]bool, len(ops))
 	)
@@ -36,7 +37,7 @@ func (w *world) orderOn(b *branch, ops []*verify.Op, voids bool) {
 		if void[i] = voids && w.IntN(12) == 0; op.Op == format.OpRead {
 			reads = append(reads, op)
 		} else {
-			entries = append(entries, ledger.Entry{Structure: op.Structure, Void: void[i]})
+			entries = append(entries, epoch.Entry{Structure: op.Structure, Void: void[i]})
 		}
 	}
 	b.OrderWith(entries, reads)
@@ -71,7 +72,7 @@ func (w *world) restartServer(d *device) {
 
 // jump returns a size beyond the device's with vouches for it, or nil. If the
 // servers are not choosy, the vouches may be too few or of other branches.
-func (w *world) jump(d *device, b *branch, choosy bool) *ledger.Vouched {
+func (w *world) jump(d *device, b *branch, choosy bool) *reply.Vouched {
 	var vouches []format.Vouch
 	policy := b.History.Tip().State.Policy
 	underPolicy := func(size uint64) bool {
@@ -105,7 +106,7 @@ func (w *world) answer(d *device) {
 	w.deliver(d, b, jump, to)
 }
 
-func (w *world) deliver(d *device, b *branch, jump *ledger.Vouched, to uint64) {
+func (w *world) deliver(d *device, b *branch, jump *reply.Vouched, to uint64) {
 	if !b.tip.extends(w.rest(d)) {
 		w.judgeRefusal(d, d.CheckDivergence(d.Newest(), w.divergence(b, d.Newest().Head())), true)
 		w.require(d.alarmed, "P4: device %d raises no alarm over a history without its head", d.Device)
@@ -114,7 +115,7 @@ func (w *world) deliver(d *device, b *branch, jump *ledger.Vouched, to uint64) {
 	w.transmit(d, w.build(d, b, jump, to), b.tip.at(max(to, d.Size())).illegal || jump != nil && b.tip.at(jump.Size).illegal)
 }
 
-func (w *world) build(d *device, b *branch, jump *ledger.Vouched, to uint64) []byte {
+func (w *world) build(d *device, b *branch, jump *reply.Vouched, to uint64) []byte {
 	reads := map[uint64]*verify.Op{}
 	for _, id := range slices.Sorted(maps.Keys(d.reads)) {
 		// A reply may lack the room for every read.

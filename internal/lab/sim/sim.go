@@ -14,7 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // Devices 0 to 3 are honest, and 1 and 2 are one user's. Mallory has the next
@@ -155,7 +155,7 @@ func (w *world) settle() {
 // drain has the servers answer all that a device awaits.
 func (w *world) drain(d *device, seals bool) {
 	b := d.home
-	b.Base = ledger.OwnBase
+	b.Base = epoch.OwnBase
 	for round := 0; !d.alarmed && (d.busy() || seals && !d.Sealed()); round++ {
 		w.require(round < 24, "P10: device %d makes no progress with servers that answer everything", d.Device)
 		if seals {

@@ -31,6 +31,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/supply"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
@@ -65,8 +66,8 @@ type Summary struct {
 	Lacks string
 }
 
-func options(dir, name string) ledger.Options {
-	return ledger.Options{Dir: filepath.Join(dir, name), Logger: slog.New(slog.DiscardHandler), DropPages: true}
+func options(dir, name string) store.Options {
+	return store.Options{Dir: filepath.Join(dir, name), Logger: slog.New(slog.DiscardHandler), DropPages: true}
 }
 
 // Make brings the backup up to date. It holds all that was saved before the
@@ -183,7 +184,7 @@ func (j *Job) compact(ctx context.Context, store *pack.Store, isPurged func(form
 }
 
 // finishedLedger returns where the ledger of the last finished backup is, or an error that is fs.ErrNotExist.
-func (j *Job) finishedLedger() (o ledger.Options, err error) {
+func (j *Job) finishedLedger() (o store.Options, err error) {
 	for _, name := range []string{"ledger", "ledger.old", wholeLedger} { // a change of ledgers may have been cut short
 		o = options(j.Dir, name)
 		if _, err = os.Stat(o.Dir); !errors.Is(err, fs.ErrNotExist) {
@@ -233,7 +234,7 @@ func replace(dir, with string) error {
 const askAgainAfter = 500 * time.Millisecond
 
 // awaitLedger fetches a ledger once some node is ready to send one.
-func (j *Job) awaitLedger(ctx context.Context, e *wire.Endpoint, nodes []format.Node, to ledger.Options) error {
+func (j *Job) awaitLedger(ctx context.Context, e *wire.Endpoint, nodes []format.Node, to store.Options) error {
 	var firstFailure time.Time
 	for {
 		err := j.fetchLedger(ctx, e, nodes, to)
@@ -250,12 +251,12 @@ func (j *Job) awaitLedger(ctx context.Context, e *wire.Endpoint, nodes []format.
 }
 
 // fetchLedger asks each node once.
-func (j *Job) fetchLedger(ctx context.Context, e *wire.Endpoint, nodes []format.Node, to ledger.Options) (err error) {
+func (j *Job) fetchLedger(ctx context.Context, e *wire.Endpoint, nodes []format.Node, to store.Options) (err error) {
 	for _, n := range nodes {
 		if err := cmp.Or(ctx.Err(), os.RemoveAll(to.Dir)); err != nil {
 			return err
 		}
-		failure := fetch(ctx, e, n, func(r io.Reader) error { return ledger.Receive(to, r) }, j.Progress)
+		failure := fetch(ctx, e, n, func(r io.Reader) error { return store.Receive(to, r) }, j.Progress)
 		if failure == nil {
 			return nil
 		}

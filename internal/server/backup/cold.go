@@ -18,6 +18,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // coldLack is for Summary.Lacks.
@@ -56,7 +57,7 @@ func (c *copier) copyCold(ctx context.Context, l *ledger.Ledger) (isWhole bool, 
 }
 
 // coldBlocksIn reads cold history from a backup alone.
-func coldBlocksIn(source *pack.Store) ledger.BlockFunc {
+func coldBlocksIn(source *pack.Store) store.BlockFunc {
 	return func(h format.Hash) ([]byte, error) {
 		block, err := source.Get(h)
 		if err != nil {

@@ -8,6 +8,8 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/supply"
 )
 
@@ -20,14 +22,14 @@ func (j *Job) completeLedger(ctx context.Context, l *ledger.Ledger, client *supp
 	if !l.Store.Wants() {
 		return nil
 	}
-	from := ledger.Fetch{Pace: ctx.Err}
+	from := catchup.Fetch{Pace: ctx.Err}
 	if o, err := j.finishedLedger(); err == nil {
 		previous, err := ledger.OpenRemains(o)
 		if err != nil {
 			return err
 		}
 		defer previous.Close()
-		from.Sources = append(from.Sources, ledger.Local(previous.Give))
+		from.Sources = append(from.Sources, catchup.Local(previous.Give))
 	}
 	for _, n := range nodes {
 		if n.State != format.NodeRemoved {
@@ -58,7 +60,7 @@ func wholeFirst(ctx context.Context, client *supply.Client, nodes []format.Node)
 
 // unlessWanted passes on the error of a walk over the files, unless it only says that the ledger has a lack.
 func unlessWanted(err error) error {
-	if errors.Is(err, ledger.ErrWanted) {
+	if errors.Is(err, store.ErrWanted) {
 		return nil
 	}
 	return err

@@ -19,6 +19,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/reach"
 	"forkguard.dev/forkguard/internal/sys/durable"
@@ -163,7 +164,7 @@ func CheckRestored(data string) error {
 }
 
 // openCopy copies the backup's ledger and opens the copy, since opening a ledger writes to it.
-func (j *Job) openCopy(ctx context.Context, to ledger.Options) (*ledger.Ledger, error) {
+func (j *Job) openCopy(ctx context.Context, to store.Options) (*ledger.Ledger, error) {
 	finished, err := j.finishedLedger()
 	if err != nil {
 		return nil, fmt.Errorf("%s holds no finished backup: %w", j.Dir, err)
@@ -243,12 +244,12 @@ func restoreLedger(l *ledger.Ledger, data string) error {
 		defer close(written)
 		w.CloseWithError(l.Store.Snapshot(w))
 	}()
-	err := ledger.Receive(fresh, r)
+	err := store.Receive(fresh, r)
 	r.Close()
 	if <-written; err != nil {
 		return err
 	}
-	if err := ledger.Renumber(fresh, raftlog.SeedIndex); err != nil {
+	if err := store.Renumber(fresh, raftlog.SeedIndex); err != nil {
 		return err
 	}
 	return durable.Rename(fresh.Dir, filepath.Join(data, "ledger"))

@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // openOrSalvage opens a ledger that has been read whole. If it is damaged, it returns one with all that is left of it.
-func (j *Job) openOrSalvage(ctx context.Context, o ledger.Options) (*ledger.Ledger, error) {
+func (j *Job) openOrSalvage(ctx context.Context, o store.Options) (*ledger.Ledger, error) {
 	l, damage := ledger.Open(o, j.Genesis)
 	if damage == nil {
 		if damage = l.Store.Snapshot(io.Discard); damage == nil {
@@ -18,7 +20,7 @@ func (j *Job) openOrSalvage(ctx context.Context, o ledger.Options) (*ledger.Ledg
 		}
 		damage = errors.Join(damage, l.Store.Err(), l.Close())
 	}
-	if !errors.Is(damage, ledger.ErrDamaged) {
+	if !errors.Is(damage, store.ErrDamaged) {
 		return nil, damage
 	}
 	l, err := j.salvage(ctx, o)
@@ -29,7 +31,7 @@ func (j *Job) openOrSalvage(ctx context.Context, o ledger.Options) (*ledger.Ledg
 }
 
 // salvage mends a ledger as a sole node does, in a folder inside its own. What cannot be read is in the result's Lack.
-func (j *Job) salvage(ctx context.Context, damaged ledger.Options) (*ledger.Ledger, error) {
+func (j *Job) salvage(ctx context.Context, damaged store.Options) (*ledger.Ledger, error) {
 	remains, err := ledger.OpenRemains(damaged)
 	if err != nil {
 		return nil, err
@@ -41,7 +43,7 @@ func (j *Job) salvage(ctx context.Context, damaged ledger.Options) (*ledger.Ledg
 	}
 	mended := damaged
 	mended.Dir = filepath.Join(damaged.Dir, "mended")
-	from := ledger.Fetch{Pace: ctx.Err, Sources: []ledger.Source{ledger.Local(remains.Give)}}
+	from := catchup.Fetch{Pace: ctx.Err, Sources: []catchup.Source{catchup.Local(remains.Give)}}
 	if err := ledger.Succeed(mended, j.Genesis, target, from); err != nil {
 		return nil, err
 	}

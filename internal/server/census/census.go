@@ -14,14 +14,15 @@ import (
 
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/contents"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // History is the node's ledger, as far as a count needs it.
 type History interface {
 	// ServedContents visits the files of every state that clients may ask for, up to the last checkpoint,
 	// and the blocks of cold history. It reads some of those with get.
-	ServedContents(get ledger.BlockFunc, pace func() error, visit ledger.ContentFunc) error
+	ServedContents(get store.BlockFunc, pace func() error, visit contents.ContentFunc) error
 	// AwaitCheckpoint returns once a checkpoint holds all that has been applied.
 	AwaitCheckpoint(context.Context) error
 	// Fence voids the updates whose blocks were checked under an earlier policy.

@@ -14,7 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks"
 	"forkguard.dev/forkguard/internal/server/cold"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/contents"
 	"forkguard.dev/forkguard/internal/server/reach"
 )
 
@@ -134,7 +134,7 @@ func (c *Census) count(ctx context.Context) (*result, error) {
 }
 
 // contents returns the walk over the history. It reads cold history as it does an index, which is nil if it is lost.
-func (c *Census) contents(ctx context.Context, readIndex func(context.Context, format.Hash) ([]byte, error)) func(func() error, ledger.ContentFunc) error {
+func (c *Census) contents(ctx context.Context, readIndex func(context.Context, format.Hash) ([]byte, error)) func(func() error, contents.ContentFunc) error {
 	get := func(h format.Hash) ([]byte, error) {
 		block, err := readIndex(ctx, h)
 		if block == nil && err == nil {
@@ -142,7 +142,7 @@ func (c *Census) contents(ctx context.Context, readIndex func(context.Context, f
 		}
 		return block, err
 	}
-	return func(pace func() error, visit ledger.ContentFunc) error {
+	return func(pace func() error, visit contents.ContentFunc) error {
 		return c.history.ServedContents(get, pace, visit)
 	}
 }

@@ -9,22 +9,23 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/contents"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A scriptedHistory has each walk done by the next of its functions.
 type scriptedHistory struct {
 	History
-	walks []func(ledger.ContentFunc)
+	walks []func(contents.ContentFunc)
 }
 
-func (h *scriptedHistory) ServedContents(_ ledger.BlockFunc, _ func() error, visit ledger.ContentFunc) error {
+func (h *scriptedHistory) ServedContents(_ store.BlockFunc, _ func() error, visit contents.ContentFunc) error {
 	h.walks[0](visit)
 	h.walks = h.walks[1:]
 	return nil
 }
 
-func countOf(t *testing.T, stored [][]byte, walks ...func(ledger.ContentFunc)) *result {
+func countOf(t *testing.T, stored [][]byte, walks ...func(contents.ContentFunc)) *result {
 	key := format.NewPrivateKey([32]byte{1})
 	store, err := blocks.Open(blocks.Config{Dir: t.TempDir(), Endpoint: wire.NewEndpoint(key, nil)})
 	if err != nil {
@@ -47,12 +48,12 @@ func countOf(t *testing.T, stored [][]byte, walks ...func(ledger.ContentFunc)) *
 func TestABlockThatHasExpiredByTheEndOfACountIsNotLost(t *testing.T) {
 	t.Parallel()
 	expired, lost := format.Hash{1}, format.Hash{2}
-	before := func(visit ledger.ContentFunc) {
+	before := func(visit contents.ContentFunc) {
 		visit(expired, 2)
 		visit(lost, 1)
 		visit(lost, 1)
 	}
-	r := countOf(t, nil, before, func(visit ledger.ContentFunc) { visit(lost, 1) })
+	r := countOf(t, nil, before, func(visit contents.ContentFunc) { visit(lost, 1) })
 	if r.Short != 0 || r.Lost != 1 || !slices.Equal(r.lostVersions, []wire.ShortHash{wire.Shorten(lost)}) {
 		t.Errorf("the count is %+v", r)
 	}
@@ -68,7 +69,7 @@ func TestEveryVersionThatSharesALostBlockIsNamed(t *testing.T) {
 		index(format.BlockHash(sound), format.BlockHash(damaged)),
 		index(format.BlockHash(sound)),
 	}
-	walk := func(visit ledger.ContentFunc) {
+	walk := func(visit contents.ContentFunc) {
 		for _, root := range roots {
 			visit(format.BlockHash(root), 3)
 		}

@@ -7,7 +7,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
@@ -78,7 +79,7 @@ func (f *Frontend) archiveCall(guest *Caller, kind wire.Kind, request []byte) (c
 		}
 		return turn.pace()
 	}
-	result, err := f.dispatchCall(ledger.Archive{Past: f.Ledger.Past, Pace: pace, TracesFrom: guest.firstEpoch()}, guest, kind, request)
+	result, err := f.dispatchCall(archive.Archive{Past: f.Ledger.Past, Pace: pace, TracesFrom: guest.firstEpoch()}, guest, kind, request)
 	if turn.ctx != nil {
 		turn.releaseShared()
 		if err := slot.acquire(ctx); err != nil {
@@ -120,7 +121,7 @@ func (f *Frontend) ensureRange(from, to uint64) error {
 	return nil
 }
 
-func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind, request []byte) (codec.Value, error) {
+func (f *Frontend) dispatchCall(l archive.Archive, guest *Caller, kind wire.Kind, request []byte) (codec.Value, error) {
 	switch kind {
 	case wire.CallWho:
 		return &wire.Who{Genesis: f.Ledger.History.Amendments(0, 1)[0], Device: guest.Device}, nil
@@ -188,12 +189,12 @@ func (f *Frontend) amendments(r wire.Range) (codec.Value, error) {
 	return wire.FirstPage(f.Ledger.History.Amendments(r.From, r.To), f.Ledger.History.EncodedAmendments), nil
 }
 
-func (f *Frontend) look(l ledger.Archive, request []byte) (codec.Value, error) {
+func (f *Frontend) look(l archive.Archive, request []byte) (codec.Value, error) {
 	var look wire.OldQuery
 	if _, err := wire.DecodeRequest(request, &look); err != nil {
 		return nil, err
 	}
-	if ledger.Cost(look.Queries) > maxReadCost {
+	if reply.Cost(look.Queries) > maxReadCost {
 		return nil, errors.New("the read asks for too much")
 	}
 	if err := f.ensureRange(look.At, look.Head); err != nil {

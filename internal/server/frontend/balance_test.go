@@ -8,7 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // sentAway gives a front sessions with some rates, among other nodes with one
@@ -17,7 +17,7 @@ import (
 func sentAway(status LogStatus, nodes int, others uint32, rates ...int) (away []int) {
 	f := &Frontend{
 		Config:   Config{Broadcast: func(PeerMsg) {}},
-		tip:      &ledger.Epoch{State: &state.State{Policy: &state.Policy{Nodes: make([]format.Node, nodes)}}},
+		tip:      &epoch.Epoch{State: &state.State{Policy: &state.Policy{Nodes: make([]format.Node, nodes)}}},
 		sessions: map[format.DeviceID][]*session{},
 		balancer: balancer{redirectedAt: map[format.DeviceID]time.Time{}, loads: map[format.NodeID]peerLoad{}, measured: time.Now()},
 	}

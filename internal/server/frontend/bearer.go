@@ -7,7 +7,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // After a restore, or a thief's amendment, no administrator's device may be left in the policy. The root keys
@@ -91,7 +91,7 @@ func (f *Frontend) enrolBearer(key format.PublicKey, request []byte) (codec.Valu
 	if _, err := policy.Preview(s.Amendment); err != nil {
 		return &wire.Enrolment{Refusal: err.Error()}, nil
 	}
-	item := ledger.Item{Node: f.Self, Tickets: randomHash(), Entries: []ledger.Entry{{Structure: *s, Grants: r.Grants}}}
+	item := epoch.Item{Node: f.Self, Tickets: randomHash(), Entries: []epoch.Entry{{Structure: *s, Grants: r.Grants}}}
 	if err := f.Log.Propose(codec.Encode(&item)); err != nil {
 		return nil, err
 	}

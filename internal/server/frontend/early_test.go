@@ -6,7 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // A node that replays the log goes on hearing vouches for the newest epochs.
@@ -21,7 +21,7 @@ func TestEarlyVouchesCountOnceTheyAreDueIfTheyAreTrue(t *testing.T) {
 		grow(ahead)
 	}
 	f := &Frontend{Config: Config{Ledger: behind.Ledger}, tip: behind.History.Tip()}
-	f.vouchTable = vouchTable{latest: map[format.UserID]*latestVouch{}, vouched: &ledger.Vouched{}}
+	f.vouchTable = vouchTable{latest: map[format.UserID]*latestVouch{}, vouched: &reply.Vouched{}}
 	now := time.Now()
 	for range maxEarly / 2 {
 		f.recordVouch(VouchMsg{Vouch: format.Vouch{Size: 1000}}, now)

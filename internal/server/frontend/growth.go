@@ -3,7 +3,7 @@ package frontend
 import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // A node that cannot write its tree's pages keeps all changes in memory, so a user who only adds
@@ -19,7 +19,7 @@ const (
 )
 
 // nearlyFull reports whether the tree has nearly all the memory that it may have, and a flush will not mend that.
-func (f *Frontend) nearlyFull(e *ledger.Epoch) bool {
+func (f *Frontend) nearlyFull(e *epoch.Epoch) bool {
 	return f.TreeMemory > 0 && e.TreeBytes-e.Unflushed > f.TreeMemory-f.TreeMemory/reserveDivisor
 }
 
@@ -44,7 +44,7 @@ func growth(s *format.Structure) int {
 }
 
 // noteGrowth counts an epoch's updates against their users' rations. The front's mutex is held.
-func (f *Frontend) noteGrowth(e *ledger.Epoch) {
+func (f *Frontend) noteGrowth(e *epoch.Epoch) {
 	if !f.nearlyFull(e) {
 		f.grown = nil
 		return

@@ -7,15 +7,16 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // expiredRefusal turns the ledger's error into a refusal that clients know.
 func expiredRefusal(err error) error {
-	if errors.Is(err, ledger.ErrExpired) {
+	if errors.Is(err, store.ErrExpired) {
 		return wire.ErrExpired
 	}
-	if errors.Is(err, ledger.ErrLost) {
+	if errors.Is(err, store.ErrLost) {
 		return wire.ErrLost
 	}
 	return err
@@ -38,7 +39,7 @@ func (f *Frontend) serveStatus(conn *wire.Conn) {
 
 const statusTimeout = 2 * time.Second
 
-func (f *Frontend) trace(l ledger.Archive, request []byte) (codec.Value, error) {
+func (f *Frontend) trace(l archive.Archive, request []byte) (codec.Value, error) {
 	var t wire.Trace
 	if err := codec.Decode(request, &t); err != nil {
 		return nil, err
@@ -49,7 +50,7 @@ func (f *Frontend) trace(l ledger.Archive, request []byte) (codec.Value, error) 
 	return l.Trace(t.At, t.Head, t.Path)
 }
 
-func (f *Frontend) compare(l ledger.Archive, request []byte) (codec.Value, error) {
+func (f *Frontend) compare(l archive.Archive, request []byte) (codec.Value, error) {
 	var c wire.Compare
 	if err := codec.Decode(request, &c); err != nil {
 		return nil, err
@@ -71,7 +72,7 @@ func (f *Frontend) records(request []byte) (codec.Value, error) {
 	return f.Ledger.Past.Records(r.From, r.To, r.Head)
 }
 
-func (f *Frontend) excerpt(l ledger.Archive, request []byte) (codec.Value, error) {
+func (f *Frontend) excerpt(l archive.Archive, request []byte) (codec.Value, error) {
 	var r wire.Records
 	if err := codec.Decode(request, &r); err != nil {
 		return nil, err

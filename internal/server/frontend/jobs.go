@@ -8,7 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // A node admits a job for as long as its token works, keeps its queries within those of the token's directories that
@@ -136,7 +136,7 @@ func (g *Caller) firstEpoch() uint64 {
 }
 
 // noteJobs is given each new epoch, and whether it has changed the policy.
-func (f *Frontend) noteJobs(e *ledger.Epoch, amended bool, now time.Time) {
+func (f *Frontend) noteJobs(e *epoch.Epoch, amended bool, now time.Time) {
 	mayEndTokens := amended
 	for i := range e.Counted {
 		s := &e.Counted[i].Structure

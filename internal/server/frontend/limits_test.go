@@ -7,13 +7,14 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/fair"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // bareFront returns one with no ledger, at the team's genesis.
 func bareFront() *Frontend {
-	f := &Frontend{tip: &ledger.Epoch{State: &state.State{Policy: team.Policy}}, userLimits: map[format.UserID]*userLimits{}}
-	f.vouched = new(ledger.Vouched)
+	f := &Frontend{tip: &epoch.Epoch{State: &state.State{Policy: team.Policy}}, userLimits: map[format.UserID]*userLimits{}}
+	f.vouched = new(reply.Vouched)
 	f.isCurrent.Store(true)
 	return f
 }
@@ -23,7 +24,7 @@ func (f *Frontend) sessionOf(user format.UserID) *session {
 }
 
 func saveOf(s *session, op format.Op, size int) *save {
-	entry := ledger.Entry{Structure: format.Structure{Op: op}}
+	entry := epoch.Entry{Structure: format.Structure{Op: op}}
 	return &save{session: s, entry: entry, size: size, demand: fair.Save{IsSeal: entry.Structure.IsLight()}, stored: true}
 }
 

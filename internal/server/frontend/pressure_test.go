@@ -7,7 +7,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 func TestPressureIsJudgedByTheUsualWait(t *testing.T) {
@@ -40,7 +40,7 @@ func TestANodeKeepsClientsWaitingOnlyWhileALargeClusterStarts(t *testing.T) {
 		age            time.Duration
 		want           bool
 	}{{40, 0, 0, true}, {40, 5, 0, true}, {40, 21, 0, false}, {40, 0, time.Minute, false}, {5, 0, 0, false}} {
-		f := &Frontend{tip: &ledger.Epoch{State: &state.State{Policy: &state.Policy{Nodes: make([]format.Node, c.nodes)}}}}
+		f := &Frontend{tip: &epoch.Epoch{State: &state.State{Policy: &state.Policy{Nodes: make([]format.Node, c.nodes)}}}}
 		f.health.peers = map[format.NodeID]peerLatency{}
 		f.start.at = time.Now().Add(-c.age)
 		for id := range c.serving {

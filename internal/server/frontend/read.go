@@ -7,11 +7,12 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 type read struct {
-	ledger.Read
+	reply.Read
 	request *wire.ReadOptions
 	size    int // its share of its structure's memory
 	block   atomic.Pointer[fetched]
@@ -42,7 +43,7 @@ func (s *session) handleRead(structure *format.Structure, size int, asks ...wire
 		r.ID = asks[i].ID
 		r.Hash = t.hash
 		r.Queries = asks[i].Part.Of(structure)
-		if len(r.Queries) == 0 || ledger.Cost(r.Queries) > maxReadCost {
+		if len(r.Queries) == 0 || reply.Cost(r.Queries) > maxReadCost {
 			return refusal(wire.BadRequest, "the read asks for nothing, or for too much")
 		}
 		if !mayAsk(policy, s.job, r.Queries) {
@@ -68,7 +69,7 @@ func (s *session) handleRead(structure *format.Structure, size int, asks ...wire
 }
 
 // enqueueRead queues a read's ticket. It returns the tip, unless the user has too many reads to fetch their blocks ahead.
-func (s *session) enqueueRead(t ticket, asks []wire.ReadOptions, view uint64, now time.Time) (*ledger.Epoch, error) {
+func (s *session) enqueueRead(t ticket, asks []wire.ReadOptions, view uint64, now time.Time) (*epoch.Epoch, error) {
 	f, count := s.frontend, len(t.reads)
 	bytes, pins := count*t.reads[0].size, s.pinsBeyond(0)
 	f.mu.Lock()
@@ -96,7 +97,7 @@ func (s *session) enqueueRead(t ticket, asks []wire.ReadOptions, view uint64, no
 
 // prefetch gets the block that a read will most likely want, while its ticket
 // is being ordered.
-func (s *session) prefetch(r *read, tip *ledger.Epoch) {
+func (s *session) prefetch(r *read, tip *epoch.Epoch) {
 	found := tip.Stat(r.Queries[0].Path)
 	if !r.request.Wants(&found) {
 		return

@@ -9,7 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
@@ -112,7 +112,7 @@ func (s *session) sendRecalls() {
 }
 
 // noteHolds is called with each new epoch.
-func (f *Frontend) noteHolds(e *ledger.Epoch, now time.Time) {
+func (f *Frontend) noteHolds(e *epoch.Epoch, now time.Time) {
 	f.heads.Observe(e.Size(), now)
 	for i := range e.Counted {
 		n := &e.Counted[i]

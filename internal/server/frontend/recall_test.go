@@ -6,7 +6,8 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // Otherwise a reader could move a lease from one name to the next, and the save would never apply.
@@ -21,7 +22,7 @@ func TestNoLeaseIsGrantedAtAnyNameOfAFileWhoseSaveWaits(t *testing.T) {
 
 	now := time.Now()
 	waiting := format.Counted{Structure: fx.Update(team.Policy, fx.Write("f", 2)), Result: format.Result{Status: format.Leased}}
-	f.noteHolds(&ledger.Epoch{Header: f.tip.Header, Counted: []format.Counted{waiting}}, now)
+	f.noteHolds(&epoch.Epoch{Header: f.tip.Header, Counted: []format.Counted{waiting}}, now)
 	if !f.writes.byOthers(fx.Path("linked"), reader, now) {
 		t.Error("a lease would be granted on the directory of the second name")
 	}
@@ -35,8 +36,8 @@ func TestUsersAreAskedAgainUntilABreakIsConfirmed(t *testing.T) {
 	server := team.Server()
 	defer server.Close()
 	f := bareFront()
-	f.tip = &ledger.Epoch{State: server.History.Tip().State}
-	s := &session{frontend: f, cursor: ledger.Cursor{Size: 1, NewestSize: 1}}
+	f.tip = &epoch.Epoch{State: server.History.Tip().State}
+	s := &session{frontend: f, cursor: reply.Cursor{Size: 1, NewestSize: 1}}
 	f.sessions = map[format.DeviceID][]*session{0: {s}}
 	now := time.Now()
 	asksWithin := func(d time.Duration) (asks int) {

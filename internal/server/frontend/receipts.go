@@ -7,7 +7,8 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // Every answer rests on a receipt, and comes from the state at that receipt's base. For most reads their
@@ -38,7 +39,7 @@ type baseState struct {
 }
 
 // noteBase is called with each new epoch.
-func (f *Frontend) noteBase(e *ledger.Epoch, now time.Time) {
+func (f *Frontend) noteBase(e *epoch.Epoch, now time.Time) {
 	if len(e.Counted)+len(e.Proposers) > 0 || e.Header.Lag == 0 || e.Size()%vouchEvery == 0 {
 		f.due = e.Size()
 		f.delay.await(f.due, now)
@@ -50,7 +51,7 @@ func (f *Frontend) noteBase(e *ledger.Epoch, now time.Time) {
 }
 
 // noteBystanders is called with each new epoch, once its sessions have had the chance to become vouchers.
-func (f *Frontend) noteBystanders(e *ledger.Epoch, now time.Time) {
+func (f *Frontend) noteBystanders(e *epoch.Epoch, now time.Time) {
 	devices := e.State.Policy.Devices
 	standsBy := func(d format.DeviceID) bool { return int(d) < len(devices) && !isActive(f.seats, devices[d].User) }
 	if !f.lacksVouchers && slices.ContainsFunc(e.Pinned, standsBy) {
@@ -61,11 +62,11 @@ func (f *Frontend) noteBystanders(e *ledger.Epoch, now time.Time) {
 func (f *Frontend) isQuiet(now time.Time) bool { return now.Sub(f.bystanderAt) > quietAfter }
 
 // raiseBase has an item raise the base to at least a size, or as far as is due anyway.
-func (f *Frontend) raiseBase(item *ledger.Item, wanted uint64) {
+func (f *Frontend) raiseBase(item *epoch.Item, wanted uint64) {
 	base := f.tip.Header.Base()
 	switch best := max(base, f.vouched.Size); {
 	case wanted > best, !f.Ledger.History.Recent(best): // a state that has left memory can take seconds to rebuild
-		item.Base = ledger.OwnBase
+		item.Base = epoch.OwnBase
 	case wanted > base, best >= base+vouchEvery, !f.Ledger.History.Recent(base):
 		item.Base = best
 		for _, v := range f.vouched.Vouches {
@@ -75,7 +76,7 @@ func (f *Frontend) raiseBase(item *ledger.Item, wanted uint64) {
 }
 
 // ticketOrdered takes the place of one of the session's tickets.
-func (s *session) ticketOrdered(t *ticket, e *ledger.Epoch, place format.InclusionProof, proposed, now time.Time) {
+func (s *session) ticketOrdered(t *ticket, e *epoch.Epoch, place format.InclusionProof, proposed, now time.Time) {
 	if t.base > 0 {
 		s.reticketing = false
 	}
@@ -93,7 +94,7 @@ func (s *session) ticketOrdered(t *ticket, e *ledger.Epoch, place format.Inclusi
 		return
 	}
 	if n := len(s.receipts); n == 0 || s.receipts[n-1].Epoch < e.Header.Number {
-		s.receipts = append(s.receipts, &ledger.Receipt{Receipt: proof.Receipt{Epoch: e.Header.Number, Hash: t.hash, Ticket: place}, Base: e.Header.Base()})
+		s.receipts = append(s.receipts, &reply.Receipt{Receipt: proof.Receipt{Epoch: e.Header.Number, Hash: t.hash, Ticket: place}, Base: e.Header.Base()})
 	}
 	s.markWaiting(now)
 }
@@ -170,19 +171,19 @@ func (s *session) neededSize() (size uint64) {
 			size = head
 		}
 	}
-	needReceipt := func(suffices func(*ledger.Receipt) bool) {
+	needReceipt := func(suffices func(*reply.Receipt) bool) {
 		if i := slices.IndexFunc(s.receipts, suffices); i >= 0 {
 			need(s.receipts[i].Base)
 		}
 	}
 	for _, reads := range [...][]*read{s.reads, s.lateReads} {
 		if len(reads) > 0 {
-			needReceipt(func(r *ledger.Receipt) bool { return r.Answers(&reads[0].Read) })
+			needReceipt(func(r *reply.Receipt) bool { return r.Answers(&reads[0].Read) })
 		}
 	}
 	if len(s.saves) > 0 && s.saves[0].appliedAt > 0 {
 		if v := s.saves[0]; v.needsReceipt {
-			needReceipt(func(r *ledger.Receipt) bool { return r.Base >= v.appliedAt })
+			needReceipt(func(r *reply.Receipt) bool { return r.Base >= v.appliedAt })
 		} else {
 			need(v.appliedAt)
 		}

@@ -9,7 +9,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // A scene is a frontend whose log and clock the test drives. It has a session for each of six users.
@@ -17,13 +18,13 @@ type scene struct {
 	*Frontend
 	server   *fx.Server
 	users    *fx.Team
-	proposed []ledger.Item
+	proposed []epoch.Item
 }
 
 func (c *scene) Status() LogStatus { return LogStatus{Ready: true} }
 
 func (c *scene) Propose(encoded []byte) error {
-	c.proposed = append(c.proposed, ledger.Item{})
+	c.proposed = append(c.proposed, epoch.Item{})
 	return codec.Decode(encoded, &c.proposed[len(c.proposed)-1])
 }
 
@@ -36,7 +37,7 @@ func newBusyScene(t *testing.T, roundTrip time.Duration) *scene {
 	for device := range format.DeviceID(6) {
 		s := c.sessionOf(format.UserID(device))
 		s.device = device
-		s.cursor = ledger.Cursor{Size: 1, NewestSize: 1}
+		s.cursor = reply.Cursor{Size: 1, NewestSize: 1}
 		s.roundTrip = roundTrip
 		c.sessions[device] = []*session{s}
 		if device < 3 {
@@ -65,7 +66,7 @@ func (c *scene) read(device format.DeviceID) *session {
 
 func (c *scene) save(device format.DeviceID) *session {
 	s, op := c.sessions[device][0], c.users.Client(device).SignCounted(fx.Update(c.users.Policy, fx.Write("f", 1)))
-	s.saves = append(s.saves, &save{session: s, entry: ledger.Entry{Structure: op.Structure}, hash: op.Hash, stored: true, needsReceipt: true})
+	s.saves = append(s.saves, &save{session: s, entry: epoch.Entry{Structure: op.Structure}, hash: op.Hash, stored: true, needsReceipt: true})
 	s.release()
 	c.commit()
 	return s
@@ -86,7 +87,7 @@ func TestASaveWaitsForVouchesAndHoldsUpNoRead(t *testing.T) {
 		if saver.neededSize() > 0 || len(c.proposed) != 1 {
 			t.Fatal("a save finishes on vouches alone, or its ticket is not proposed at once")
 		}
-		c.vouched = new(ledger.Vouched) // as at a node that has heard of neither
+		c.vouched = new(reply.Vouched) // as at a node that has heard of neither
 		clear(c.latest)
 		if c.commit(); !saver.canBeAnswered() || c.tip.Header.Base() != saved {
 			t.Errorf("the base is %d, and %d is vouched for, want %d", c.tip.Header.Base(), c.vouched.Size, saved)
@@ -183,7 +184,7 @@ func TestEpochsAreFewerForACrowdAndWhileItIsBehind(t *testing.T) {
 			}
 			return c.Pace().Round(time.Millisecond)
 		}
-		c.vouched = &ledger.Vouched{Size: c.tip.Size()}
+		c.vouched = &reply.Vouched{Size: c.tip.Size()}
 		crowd := paceWith(800)
 		c.save(3) // for which nobody vouches
 		if behind, few := paceWith(100), paceWith(3); crowd != 2*time.Millisecond || behind <= maxCrowdPace || few != 0 {

@@ -9,7 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/fair"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // Blocks go through the log, which spares a save one wait for disks, as
@@ -19,7 +19,7 @@ const logBlockBytes = 64 << 10
 // A save is a counted structure that awaits its answer.
 type save struct {
 	session *session
-	entry   ledger.Entry
+	entry   epoch.Entry
 	hash    format.Hash
 	size    int // in memory
 	demand  fair.Save
@@ -40,7 +40,7 @@ func (s *save) settled() bool {
 
 func (s *session) handleSave(r *wire.Request, size int) error {
 	f, structure := s.frontend, &r.Structure
-	v := &save{session: s, entry: ledger.Entry{Structure: *structure, Grants: r.Grants}, hash: structure.Hash(), size: size}
+	v := &save{session: s, entry: epoch.Entry{Structure: *structure, Grants: r.Grants}, hash: structure.Hash(), size: size}
 	v.arrived = time.Now()
 	v.needsReceipt = !structure.IsPlainSeal()
 	s.releases.passedAt = v.arrived // it ends pins as a release does
@@ -69,10 +69,10 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 		v.entry.Void = true
 		v.stored = true
 	case f.Blocks.Full() && (grows(structure) || len(r.Blocks) > 0 || s.tooLargeForReserve(structure, size)) && f.Blocks.StillFull():
-		v.entry = ledger.Entry{Structure: structure.Redact(), Void: true}
+		v.entry = epoch.Entry{Structure: structure.Redact(), Void: true}
 		v.stored = true
 	case understatesCarried(countable(policy, structure.Update.Changes), r.Blocks), wouldStall:
-		v.entry = ledger.Entry{Structure: structure.Redact(), Void: true}
+		v.entry = epoch.Entry{Structure: structure.Redact(), Void: true}
 		v.stored = true
 	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed):
 		detained = carried > 0 && f.Blocks.Behind()

@@ -5,7 +5,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/fair"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // A save waits in its session until package fair admits it, and is then the proposer's.
@@ -13,7 +13,7 @@ import (
 // A search for the holds in a save's way stops reads too, so its time counts this many times.
 const searchWeight = 3
 
-func demandOf(e *ledger.Entry) fair.Save {
+func demandOf(e *epoch.Entry) fair.Save {
 	s := &e.Structure
 	demand := fair.Save{Changes: len(s.Update.Changes), Bytes: state.StructureSize(s), IsSeal: s.IsLight()}
 	for _, b := range e.Blocks {
@@ -86,7 +86,7 @@ func (s *session) chargeSearch(began time.Time) {
 }
 
 // charge puts the epochs of one entry of the log on their users' accounts. It needs no mutex.
-func (f *Frontend) charge(epochs []*ledger.Epoch, now time.Time) {
+func (f *Frontend) charge(epochs []*epoch.Epoch, now time.Time) {
 	if !f.isCurrent.Load() {
 		return // a node that catches up applies epochs faster than they were made
 	}

@@ -7,13 +7,13 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/fair"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // entryOf returns the epochs of an entry with one structure of a device's.
-func (f *Frontend) entryOf(device format.DeviceID, bytes, cost int, took time.Duration) []*ledger.Epoch {
+func (f *Frontend) entryOf(device format.DeviceID, bytes, cost int, took time.Duration) []*epoch.Epoch {
 	counted := []format.Counted{{Structure: format.Structure{Device: device}}}
-	return []*ledger.Epoch{{State: f.tip.State, Counted: counted, Bytes: []int{bytes}, Costs: []int{cost}, Took: took}}
+	return []*epoch.Epoch{{State: f.tip.State, Counted: counted, Bytes: []int{bytes}, Costs: []int{cost}, Took: took}}
 }
 
 func (s *session) mustWait() bool { return s.frontend.shares.InDebt(s.sender(false), time.Now()) }

@@ -8,7 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 func TestOnlyANodeMuchSlowerThanTheOthersSendsItsClientsAway(t *testing.T) {
@@ -30,7 +30,7 @@ func TestOnlyANodeMuchSlowerThanTheOthersSendsItsClientsAway(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := &Frontend{
 				Config:   Config{Broadcast: func(PeerMsg) {}, Logger: slog.New(slog.DiscardHandler)},
-				tip:      &ledger.Epoch{State: &state.State{Policy: &state.Policy{Nodes: make([]format.Node, 3)}}},
+				tip:      &epoch.Epoch{State: &state.State{Policy: &state.Policy{Nodes: make([]format.Node, 3)}}},
 				balancer: balancer{redirectedAt: map[format.DeviceID]time.Time{}},
 				health:   health{peers: map[format.NodeID]peerLatency{}},
 			}

@@ -6,7 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // Only a node that takes clients tells the others of its load.
@@ -18,7 +18,7 @@ func TestRemovedNodesSpareNoLeaderItsClients(t *testing.T) {
 		}
 		nodes[0].State = format.NodeActive
 		f, takesClients := new(Frontend), false
-		f.tip = &ledger.Epoch{State: &state.State{Policy: &state.Policy{Nodes: nodes}}}
+		f.tip = &epoch.Epoch{State: &state.State{Policy: &state.Policy{Nodes: nodes}}}
 		f.Broadcast = func(PeerMsg) { takesClients = true }
 		f.balance(LogStatus{Ready: true, Leader: true, Voter: true}, time.Now())
 		if takesClients != wantsClients {

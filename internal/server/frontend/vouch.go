@@ -12,7 +12,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // VouchMsg is a vouch on its way between nodes, with what they need in order to
@@ -42,7 +43,7 @@ type latestVouch struct {
 type vouchTable struct {
 	latest       map[format.UserID]*latestVouch
 	early        []VouchMsg // for epochs that this node has yet to apply, in the order of their sizes
-	vouched      *ledger.Vouched
+	vouched      *reply.Vouched
 	vouchedSize  atomic.Uint64 // for use outside the mutex
 	waitingNodes []waitingNode // of the epochs that may not be vouched for yet, oldest first
 	voucherScheduler
@@ -99,7 +100,7 @@ func (s *session) handleVouch(body []byte) error {
 }
 
 // noteWaitingNodes is called with each new epoch.
-func (f *Frontend) noteWaitingNodes(e *ledger.Epoch) {
+func (f *Frontend) noteWaitingNodes(e *epoch.Epoch) {
 	for _, node := range e.Proposers {
 		f.waitingNodes = append(f.waitingNodes, waitingNode{node, e.Size()})
 	}
@@ -285,7 +286,7 @@ func (f *Frontend) advanceVouched(now time.Time) bool {
 // setVouched makes the smallest of some vouches' heads the vouched one, if clients
 // would accept them under the policy at that head.
 func (f *Frontend) setVouched(vouches []format.Vouch) bool {
-	vouched := &ledger.Vouched{Size: vouches[len(vouches)-1].Size}
+	vouched := &reply.Vouched{Size: vouches[len(vouches)-1].Size}
 	h, err := f.Ledger.History.WarmHeader(vouched.Size - 1) // a cold one has expired or has later vouches, and the mutex is held
 	if err != nil {
 		return false

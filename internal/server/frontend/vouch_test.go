@@ -8,13 +8,14 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 func TestAVouchIsUrgentWhereASaveAwaitsIt(t *testing.T) {
-	f := &Frontend{vouchTable: vouchTable{vouched: &ledger.Vouched{Size: 1}}}
+	f := &Frontend{vouchTable: vouchTable{vouched: &reply.Vouched{Size: 1}}}
 	for size := range format.NodeID(6) { // node n has a save in the head of size n+1
-		f.noteWaitingNodes(&ledger.Epoch{Header: format.Header{Number: uint64(size)}, Proposers: []format.NodeID{size}})
+		f.noteWaitingNodes(&epoch.Epoch{Header: format.Header{Number: uint64(size)}, Proposers: []format.NodeID{size}})
 	}
 	for _, c := range []struct {
 		from, to uint64
@@ -32,8 +33,8 @@ func TestALostNodeLosesItsSeats(t *testing.T) {
 	until := time.Now().Add(time.Hour)
 	f := &Frontend{
 		ctx: t.Context(),
-		tip: &ledger.Epoch{State: &state.State{Policy: &state.Policy{Nodes: make([]format.Node, 3)}}},
-		vouchTable: vouchTable{vouched: &ledger.Vouched{}, latest: map[format.UserID]*latestVouch{
+		tip: &epoch.Epoch{State: &state.State{Policy: &state.Policy{Nodes: make([]format.Node, 3)}}},
+		vouchTable: vouchTable{vouched: &reply.Vouched{}, latest: map[format.UserID]*latestVouch{
 			7: {VouchMsg: VouchMsg{Node: 1}, activeUntil: until},
 			8: {VouchMsg: VouchMsg{Node: 2}, activeUntil: until},
 		}},
@@ -55,7 +56,7 @@ func TestAClosedFrontChecksNoVouchAgainstItsLedger(t *testing.T) {
 // A node that replays a long log hears the vouches of the present all the while. If it copied
 // them for each entry that it applies, it would barely gain on a busy cluster.
 func TestEarlyVouchesCostNothingUntilTheirEpochs(t *testing.T) {
-	f := &Frontend{tip: &ledger.Epoch{}}
+	f := &Frontend{tip: &epoch.Epoch{}}
 	now := time.Now()
 	for i := range uint64(3 * maxEarly) {
 		f.recordVouch(VouchMsg{Vouch: format.Vouch{Size: 1000 + i ^ 3}}, now) // not quite in order

@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -137,13 +138,13 @@ func (t *AgeTracker) observe(last time.Time, spacing time.Duration) time.Time {
 
 // vote proposes this node's opinion, if the log has another.
 func (t *AgeTracker) vote(retention, dateTolerance time.Duration) {
-	vote := ledger.AgeVote{Node: t.Self, Old: t.Old(retention), Date: t.Clock().UnixNano()}
+	vote := epoch.AgeVote{Node: t.Self, Old: t.Old(retention), Date: t.Clock().UnixNano()}
 	last := t.Ledger.History.AgeVoteOf(t.Self)
 	unchanged := vote.Old == last.Old && time.Duration(vote.Date-last.Date).Abs() < dateTolerance
 	if vote.Old == 0 || unchanged {
 		return
 	}
-	item := ledger.Item{Age: &vote}
+	item := epoch.Item{Age: &vote}
 	rand.Read(item.Tickets[:])
 	t.Propose(codec.Encode(&item)) // if this is lost, the next vote finds the log unchanged
 }

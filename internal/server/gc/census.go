@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/contents"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // These methods make a Collector the census.History of its ledger. Only one goroutine may call them.
 
 // ServedContents is the ledger's, and keeps rounds from pruning meanwhile. It passes over history that
 // no node has, or no node could be removed until that had expired.
-func (c *Collector) ServedContents(get ledger.BlockFunc, pace func() error, visit ledger.ContentFunc) error {
+func (c *Collector) ServedContents(get store.BlockFunc, pace func() error, visit contents.ContentFunc) error {
 	c.pruning.Lock()
 	defer c.pruning.Unlock()
-	if err := c.Ledger.Lister.ServedContentsThrough(get, pace, visit); !errors.Is(err, ledger.ErrLost) {
+	if err := c.Ledger.Lister.ServedContentsThrough(get, pace, visit); !errors.Is(err, store.ErrLost) {
 		return err
 	}
 	return nil
@@ -41,7 +43,7 @@ func (c *Collector) Fence(ctx context.Context) error {
 		err = sleep(ctx, leastGap)
 	}
 	if err == nil {
-		_, err = c.agree(ctx, &ledger.Limits{SweepFence: size})
+		_, err = c.agree(ctx, &epoch.Limits{SweepFence: size})
 	}
 	if err == nil {
 		c.fencedPolicy = policy

@@ -20,6 +20,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/reach"
 )
 
@@ -242,7 +243,7 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 
 // nextHorizon returns the limits of a later horizon, or zero ones. Its marks are
 // judged by the date that the nodes agree on, and not by this node's.
-func (c *Collector) nextHorizon(retention time.Duration, pace func() error) (ledger.Limits, error) {
+func (c *Collector) nextHorizon(retention time.Duration, pace func() error) (epoch.Limits, error) {
 	_, date := c.Ledger.History.AgreedAge()
 	limits, err := c.Ledger.Pruner.FindHorizon(date.Add(-state.ClockSlack(retention)), pace)
 	if err != nil || limits.Horizon == 0 {
@@ -252,14 +253,14 @@ func (c *Collector) nextHorizon(retention time.Duration, pace func() error) (led
 	// which may have been longer.
 	then, err := c.Ledger.History.PolicyAt(limits.Horizon)
 	if err != nil || c.Ages.Old(max(retention, then.Retention())) < limits.Horizon {
-		return ledger.Limits{}, err
+		return epoch.Limits{}, err
 	}
 	return limits, nil
 }
 
 // agree puts limits through the log, and waits until a checkpoint holds them.
-func (c *Collector) agree(ctx context.Context, limits *ledger.Limits) (now moment, err error) {
-	item := ledger.Item{Limits: limits}
+func (c *Collector) agree(ctx context.Context, limits *epoch.Limits) (now moment, err error) {
+	item := epoch.Item{Limits: limits}
 	rand.Read(item.Tickets[:])
 	if err := c.Propose(codec.Encode(&item)); err != nil {
 		return now, err

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // DefaultWarmFor is how long history stays in every ledger.
@@ -111,7 +112,7 @@ func (c *Cooler) rank() (rank int) {
 
 func (c *Cooler) addRun(ctx context.Context, by uint64) (isAdded bool, err error) {
 	least := max(int(usualLeastRun*min(c.WarmFor.Seconds()/DefaultWarmFor.Seconds(), 1)), leastRun)
-	link, err := c.cool(ctx, func(out cold.Sink) (*ledger.Cooling, error) { return c.Ledger.Cooler.MakeRun(by, least, out) })
+	link, err := c.cool(ctx, func(out cold.Sink) (*epoch.Cooling, error) { return c.Ledger.Cooler.MakeRun(by, least, out) })
 	if link != nil {
 		c.ownEnd = link.To
 	}
@@ -122,7 +123,7 @@ func (c *Cooler) addRun(ctx context.Context, by uint64) (isAdded bool, err error
 func (c *Cooler) merge(ctx context.Context) (err error) {
 	for rows := c.Ledger.History.Chain().Mergeable(); len(rows) > 0; {
 		var link *cold.Link
-		link, err = c.cool(ctx, func(out cold.Sink) (*ledger.Cooling, error) { return c.Ledger.Cooler.MakeMerged(rows[0], out) })
+		link, err = c.cool(ctx, func(out cold.Sink) (*epoch.Cooling, error) { return c.Ledger.Cooler.MakeMerged(rows[0], out) })
 		switch {
 		case errors.Is(err, cold.ErrLost):
 			rows = rows[1:]
@@ -136,7 +137,7 @@ func (c *Cooler) merge(ctx context.Context) (err error) {
 }
 
 // cool stores the blocks that build writes, and puts its result through the log. It returns the link if the chain took that.
-func (c *Cooler) cool(ctx context.Context, build func(cold.Sink) (*ledger.Cooling, error)) (*cold.Link, error) {
+func (c *Cooler) cool(ctx context.Context, build func(cold.Sink) (*epoch.Cooling, error)) (*cold.Link, error) {
 	var waiting [][]byte
 	bytes, total := 0, 0
 	flush := func() error {
@@ -163,7 +164,7 @@ func (c *Cooler) cool(ctx context.Context, build func(cold.Sink) (*ledger.Coolin
 	if err := flush(); err != nil {
 		return nil, err
 	}
-	item := ledger.Item{Cooling: cooling}
+	item := epoch.Item{Cooling: cooling}
 	rand.Read(item.Tickets[:])
 	if err := c.Propose(codec.Encode(&item)); err != nil {
 		return nil, err

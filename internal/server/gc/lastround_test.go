@@ -13,7 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/gc"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // A stopper is a block store whose node is shut down in the middle of a sweep.
@@ -81,7 +81,7 @@ func TestARoundThatAShutdownCutsShortIsNotDone(t *testing.T) {
 		Ready:  func() bool { return true },
 		Ledger: server.Ledger, Blocks: stopper{stop: stop}, LastRoundFile: diary, Clock: time.Now, Logger: slog.New(slog.DiscardHandler),
 		Propose: func(encoded []byte) error {
-			var item ledger.Item
+			var item epoch.Item
 			ok(t, codec.Decode(encoded, &item))
 			server.Limit(*item.Limits)
 			return server.Saver.Checkpoint(func() error { return nil })

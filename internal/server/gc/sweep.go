@@ -11,7 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/contents"
 	"forkguard.dev/forkguard/internal/server/reach"
 )
 
@@ -44,15 +44,15 @@ func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, hor
 }
 
 // A rootWalk visits the roots of the blocks that a sweep must spare.
-type rootWalk func(pace func() error, visit ledger.ContentFunc) error
+type rootWalk func(pace func() error, visit contents.ContentFunc) error
 
-func (c *Collector) keptContents(pace func() error, visit ledger.ContentFunc) error {
+func (c *Collector) keptContents(pace func() error, visit contents.ContentFunc) error {
 	return c.Ledger.Lister.Contents(c.scratchFrom, pace, visit)
 }
 
 // servedContents are those that clients may ask for, and the scratch files from a checkpoint on, which they may still be reading.
 func (c *Collector) servedContents(recent uint64) rootWalk {
-	return func(pace func() error, visit ledger.ContentFunc) error {
+	return func(pace func() error, visit contents.ContentFunc) error {
 		if err := c.Ledger.Lister.ContentsSince(recent, pace, visit); err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func (c *Collector) markLive(ctx context.Context, s *candidates, kept rootWalk) 
 	}
 	isPurged := c.Ledger.History.Tip().State.Policy.IsPurged
 	walker := &reach.Walker{Get: unlessGone, Visit: s.mark, IsPurged: isPurged}
-	all := func(pace func() error, visit ledger.ContentFunc) error {
+	all := func(pace func() error, visit contents.ContentFunc) error {
 		if err := c.Ledger.Lister.MergedBlocks(c.lastChain, visit); err != nil {
 			return err
 		}

@@ -11,7 +11,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // longAgo returns a story whose 40 saves have no checkpoint among them, and are on the disk. They have no
@@ -21,7 +22,7 @@ func longAgo(t *testing.T) *story {
 	for range 40 {
 		s.save(fx.Changes([]fx.Edit{fx.Model{}.RandomEdit(r.IntN)})...)
 	}
-	s.Limit(ledger.Limits{Horizon: 20})
+	s.Limit(epoch.Limits{Horizon: 20})
 	s.idle(1)
 	s.DropUndoLogs()
 	s.Restart()
@@ -30,12 +31,12 @@ func longAgo(t *testing.T) *story {
 
 func TestStoppedWorkIsNotLostAndAnswersStayRight(t *testing.T) {
 	gone := errors.New("gone")
-	for name, ask := range map[string]func(ledger.Archive) (codec.Value, error){
-		"look":    func(a ledger.Archive) (codec.Value, error) { return a.OldState(30, 40, nil) },
-		"trace":   func(a ledger.Archive) (codec.Value, error) { return a.Trace(30, 40, fx.Path("never")) },
-		"compare": func(a ledger.Archive) (codec.Value, error) { return a.Compare([2]uint64{25, 38}, 40, nil, nil) },
-		"horizon": func(a ledger.Archive) (codec.Value, error) { return a.HorizonProof(40) },
-		"epochs": func(a ledger.Archive) (codec.Value, error) {
+	for name, ask := range map[string]func(archive.Archive) (codec.Value, error){
+		"look":    func(a archive.Archive) (codec.Value, error) { return a.OldState(30, 40, nil) },
+		"trace":   func(a archive.Archive) (codec.Value, error) { return a.Trace(30, 40, fx.Path("never")) },
+		"compare": func(a archive.Archive) (codec.Value, error) { return a.Compare([2]uint64{25, 38}, 40, nil, nil) },
+		"horizon": func(a archive.Archive) (codec.Value, error) { return a.HorizonProof(40) },
+		"epochs": func(a archive.Archive) (codec.Value, error) {
 			epochs, err := a.Epochs(30, 32)
 			return (*wire.Epochs)(&epochs), err
 		},
@@ -68,7 +69,7 @@ func TestSessionsDoNotWaitForTheArchive(t *testing.T) {
 	t.Cleanup(calls.Wait)
 	for range cap(stuck) {
 		steps := 0
-		a := ledger.Archive{Past: s.Ledger.Past, Pace: func() error {
+		a := archive.Archive{Past: s.Ledger.Past, Pace: func() error {
 			if steps++; steps == 5 {
 				stuck <- struct{}{}
 				<-t.Context().Done()

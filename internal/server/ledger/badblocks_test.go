@@ -6,6 +6,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // The node neither serves nor votes until it has a successor, and each read of a rotten block can take a tenth of a second.
@@ -19,7 +20,7 @@ func TestRemainsReadARottenBlockOnlyOnce(t *testing.T) {
 	name, size := a.LargestTable('t')
 	fx.Must(0, a.Close())
 	disk := &rottenDisk{FS: a.Options.FS, file: name, offset: size / 8}
-	remains := fx.Must(ledger.OpenRemains(ledger.Options{Dir: a.Options.Dir, FS: disk}))
+	remains := fx.Must(ledger.OpenRemains(store.Options{Dir: a.Options.Dir, FS: disk}))
 
 	successor := a.successor(remains)
 	if reads := disk.reads.Load(); reads != 1 {

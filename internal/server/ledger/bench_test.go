@@ -23,6 +23,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
@@ -96,11 +98,11 @@ func write(path format.Path) format.Change {
 	}
 }
 
-func (s *estate) entry(changes ...format.Change) ledger.Entry {
+func (s *estate) entry(changes ...format.Change) epoch.Entry {
 	return s.entryOf(rand.IntN(*benchDevices), changes...)
 }
 
-func (s *estate) entryOf(d int, changes ...format.Change) ledger.Entry {
+func (s *estate) entryOf(d int, changes ...format.Change) epoch.Entry {
 	s.count[d]++
 	u := fx.Update(s.History.Tip().State.Policy, changes...)
 	u.Device, u.Counter, u.Prev, u.Update.Time = format.DeviceID(d), s.count[d], s.last[d], time.Now().UnixNano()
@@ -111,26 +113,26 @@ func (s *estate) entryOf(d int, changes ...format.Change) ledger.Entry {
 	u.View.Size = s.index - min(s.index, rand.Uint64N(100))
 	u.View.Root = format.BlockHash(binary.AppendUvarint(nil, u.View.Size))
 	s.last[d] = u.Hash()
-	return ledger.Entry{Structure: u}
+	return epoch.Entry{Structure: u}
 }
 
-func (s *estate) epoch(updates int) (entries []ledger.Entry) {
+func (s *estate) epoch(updates int) (entries []epoch.Entry) {
 	for range updates {
 		entries = append(entries, s.entry(write(s.some())))
 	}
 	return entries
 }
 
-func (s *estate) apply(entries ...ledger.Entry) {
+func (s *estate) apply(entries ...epoch.Entry) {
 	if status := s.try(entries...); status != format.OK {
 		panic(status)
 	}
 }
 
 // try returns the first entry's status.
-func (s *estate) try(entries ...ledger.Entry) format.Status {
+func (s *estate) try(entries ...epoch.Entry) format.Status {
 	s.index++
-	e := s.Writer.Apply(s.index, []ledger.Item{{Entries: entries}})[0]
+	e := s.Writer.Apply(s.index, []epoch.Item{{Entries: entries}})[0]
 	if len(e.Counted) != len(entries) {
 		panic("an update has no place")
 	}
@@ -165,7 +167,7 @@ func (s *estate) fill() {
 		}
 		if file%2_000_000 == 1_999_999 { // or the epochs would take more disk than the tree
 			s.index++
-			s.Writer.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: s.History.Saved()}}})
+			s.Writer.Apply(s.index, []epoch.Item{{Limits: &epoch.Limits{Horizon: s.History.Saved()}}})
 			pruning.TryGo(func() error { _, err := s.Pruner.Prune(nothing); return err })
 		}
 	}
@@ -205,7 +207,7 @@ func sample(name string) float64 {
 }
 
 func openEstate(b *testing.B) *estate {
-	s, o := new(estate), ledger.Options{Dir: cmp.Or(*benchDir, b.TempDir()), TreeMemory: *benchMemory}
+	s, o := new(estate), store.Options{Dir: cmp.Or(*benchDir, b.TempDir()), TreeMemory: *benchMemory}
 	s.blocks = newBlockStore()
 	o.Blocks = s.blocks.get
 	s.plan()

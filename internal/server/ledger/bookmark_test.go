@@ -12,10 +12,13 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // flipEndOfManifest spoils the last record of a closed ledger's manifest.
-func flipEndOfManifest(o ledger.Options) {
+func flipEndOfManifest(o store.Options) {
 	names := slices.DeleteFunc(fx.Must(o.FS.List(o.Dir)), func(name string) bool { return !strings.HasPrefix(name, "MANIFEST-") })
 	manifest := fx.Must(o.FS.OpenReadWrite(o.FS.PathJoin(o.Dir, slices.Max(names)), vfs.WriteCategoryUnspecified))
 	defer manifest.Close()
@@ -43,7 +46,7 @@ func TestALedgerThatHasLostACheckpointInTheMiddleIsDamaged(t *testing.T) {
 	fx.Must(0, s.Close())
 	flipEndOfManifest(s.Options)
 
-	if _, err := ledger.Open(s.Options, &team.Genesis); !errors.Is(err, ledger.ErrDamaged) {
+	if _, err := ledger.Open(s.Options, &team.Genesis); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("opening it: got %v", err)
 	}
 	// Its remains give the rest, and what they have lost does not pass for empty epochs.
@@ -52,9 +55,9 @@ func TestALedgerThatHasLostACheckpointInTheMiddleIsDamaged(t *testing.T) {
 	whole := s.Fork(fx.Must(remains.Target()).Head.Size)
 	defer whole.Close()
 	fx.Must(0, whole.Saver.Checkpoint(nothing))
-	hashes := giverFunc(func(w io.Writer, r *ledger.Request) error {
+	hashes := giverFunc(func(w io.Writer, r *catchup.Request) error {
 		if ledger.AsksForRun(r) {
-			return ledger.GiveNothing(w)
+			return catchup.GiveNothing(w)
 		}
 		return whole.Giver.Give(w, r)
 	})
@@ -63,10 +66,10 @@ func TestALedgerThatHasLostACheckpointInTheMiddleIsDamaged(t *testing.T) {
 	l := fx.Must(ledger.Open(s.Options, &team.Genesis))
 	defer l.Close()
 	backfill(l, remains)
-	if lack := l.History.Lack(); !slices.Equal(lack.Epochs, ledger.Spans{{From: 2, To: 3}}) {
+	if lack := l.History.Lack(); !slices.Equal(lack.Epochs, epoch.Spans{{From: 2, To: 3}}) {
 		t.Errorf("its successor lacks %v", lack)
 	}
-	if err := l.Lister.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); !errors.Is(err, ledger.ErrWanted) {
+	if err := l.Lister.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); !errors.Is(err, store.ErrWanted) {
 		t.Errorf("a sweep would get %v", err)
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // loseWarmEpochs goes on with a new ledger, to which nobody can give those.
@@ -37,7 +37,7 @@ func TestLostEpochsExpireBesideAColdSnapshot(t *testing.T) {
 		}
 
 		c.work(false)
-		c.limit(ledger.Limits{Horizon: c.Size()})
+		c.limit(epoch.Limits{Horizon: c.Size()})
 		for range 12 { // so that the bridges are merged too
 			c.work(false)
 			c.cool(c.Size())

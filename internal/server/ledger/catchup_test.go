@@ -19,22 +19,25 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A giver is a ledger, or its remains.
 type giver interface {
-	Give(io.Writer, *ledger.Request) error
+	Give(io.Writer, *catchup.Request) error
 }
 
-type giverFunc ledger.GiveFunc
+type giverFunc catchup.GiveFunc
 
-func (f giverFunc) Give(w io.Writer, r *ledger.Request) error { return f(w, r) }
+func (f giverFunc) Give(w io.Writer, r *catchup.Request) error { return f(w, r) }
 
 // from asks each of some ledgers in turn, as a node does. The requests are encoded on the way.
-func from(givers ...giver) (f ledger.Fetch) {
+func from(givers ...giver) (f catchup.Fetch) {
 	for _, g := range givers {
-		f.Sources = append(f.Sources, ledger.Local(func(w io.Writer, sent *ledger.Request) error {
-			var r ledger.Request
+		f.Sources = append(f.Sources, catchup.Local(func(w io.Writer, sent *catchup.Request) error {
+			var r catchup.Request
 			fx.Must(0, codec.Decode(codec.Encode(sent), &r))
 			return g.Give(w, &r)
 		}))
@@ -47,7 +50,7 @@ func backfill(l *ledger.Ledger, givers ...giver) {
 }
 
 // catchUp brings a closed ledger to a target, and returns it open.
-func catchUp(o ledger.Options, genesis *format.Genesis, t *ledger.Target, f ledger.Fetch) (l *ledger.Ledger, leapt bool, err error) {
+func catchUp(o store.Options, genesis *format.Genesis, t *store.Target, f catchup.Fetch) (l *ledger.Ledger, leapt bool, err error) {
 	l = fx.Must(ledger.Open(o, genesis))
 	if leapt, err = l.Taker.CatchUp(t, f); leapt {
 		fx.Must(0, l.Close())
@@ -57,7 +60,7 @@ func catchUp(o ledger.Options, genesis *format.Genesis, t *ledger.Target, f ledg
 }
 
 // goOnWith replaces the server's ledger with a new one at a target, and returns the old one, which stays open.
-func (a *aging) goOnWith(t *ledger.Target, givers ...giver) *ledger.Ledger {
+func (a *aging) goOnWith(t *store.Target, givers ...giver) *ledger.Ledger {
 	old := a.Ledger
 	a.t.Cleanup(func() { old.Close() })
 	a.Options.FS = vfs.NewMem()
@@ -133,7 +136,7 @@ func (w *wanderer) wander(steps int, mayExpire bool) {
 		case n < 5 && mayExpire:
 			w.snapshot(uint32(w.rand.IntN(min(len(w.client.Policy.Snapshots)+1, 3))), uint64(min(w.rand.IntN(4), 1))*served)
 		case n < 7 && mayExpire:
-			w.limit(ledger.Limits{Horizon: served})
+			w.limit(epoch.Limits{Horizon: served})
 		default:
 			w.save(fx.Update(w.client.Policy, w.randomChange(w.rand)), 0)
 		}
@@ -170,8 +173,8 @@ func TestANewLedgerKeepsWhatIsRetained(t *testing.T) {
 // left out. Its sources fail now and then, and it prunes whatever it has.
 func TestALedgerThatKeepsFallingBehindKeepsWhatIsRetained(t *testing.T) {
 	seeds(t, 24, func(w *wanderer) {
-		away := ledger.Options{Dir: "away", FS: vfs.NewMem()}
-		unreliable := giverFunc(func(out io.Writer, r *ledger.Request) error {
+		away := store.Options{Dir: "away", FS: vfs.NewMem()}
+		unreliable := giverFunc(func(out io.Writer, r *catchup.Request) error {
 			if w.rand.IntN(6) == 0 {
 				return io.ErrUnexpectedEOF
 			}
@@ -223,7 +226,7 @@ func TestANewLedgerProvesEveryOldState(t *testing.T) {
 			t.Fatalf("it has leapt: %v, and has the vouches %v: %v", leapt, l.History.Vouches(), err)
 		}
 		s.Ledger = l
-		if _, err := l.Past.View(s.Size() - 1); !errors.Is(err, ledger.ErrWanted) {
+		if _, err := l.Past.View(s.Size() - 1); !errors.Is(err, store.ErrWanted) {
 			t.Errorf("a state that it has leapt over gave %v", err)
 		}
 		backfill(l, old)
@@ -242,7 +245,7 @@ func (w countingWriter) Write(b []byte) (int, error) {
 }
 
 // behind returns a closed ledger with the server's first epochs.
-func (a *aging) behind(size uint64) ledger.Options {
+func (a *aging) behind(size uint64) store.Options {
 	s := a.Fork(size)
 	fx.Must(0, errors.Join(s.Saver.Checkpoint(unpaced), s.Close()))
 	return s.Options
@@ -255,13 +258,13 @@ func TestALedgerThatWasAwayFetchesOnlyWhatItMissed(t *testing.T) {
 	a.save(fx.Update(a.client.Policy, a.write("old/new")), 0)
 	amendment := a.team.Amendment(a.client.Policy, 0, format.Edits{})
 	signed := a.client.SignCounted(format.Structure{Op: format.OpAmend, Amendment: amendment})
-	a.Order([]ledger.Entry{{Structure: signed.Structure, Grants: []format.Grant{{Device: 0, Key: 0}}}})
-	a.Vote(ledger.AgeVote{Old: 2, Date: 3})
-	a.Limit(ledger.Limits{SweepFence: 4})
+	a.Order([]epoch.Entry{{Structure: signed.Structure, Grants: []format.Grant{{Device: 0, Key: 0}}}})
+	a.Vote(epoch.AgeVote{Old: 2, Date: 3})
+	a.Limit(epoch.Limits{SweepFence: 4})
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
 
 	sent := 0
-	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
+	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), from(giverFunc(func(w io.Writer, r *catchup.Request) error {
 		return a.Giver.Give(countingWriter{w, &sent}, r)
 	})))
 	t.Cleanup(func() { l.Close() })
@@ -273,7 +276,7 @@ func TestALedgerThatWasAwayFetchesOnlyWhatItMissed(t *testing.T) {
 		t.Errorf("it has the limits %+v, the vote %+v and the grants %v", l.History.Limits(), l.History.AgeVoteOf(0), fx.Must(l.History.Grants(0)))
 	}
 	for _, each := range []*ledger.Ledger{l, a.Ledger} {
-		each.Writer.Apply(a.History.Durable()+1, []ledger.Item{{}})
+		each.Writer.Apply(a.History.Durable()+1, []epoch.Item{{}})
 	}
 	if !a.History.Contains(l.History.Head(l.History.Tip().Size())) {
 		t.Error("the next entry has made another epoch")
@@ -288,7 +291,7 @@ func TestALedgerThatStopsHalfwaySaysSoUntilItHasCaughtUp(t *testing.T) {
 	a.makeManyFiles("missed")
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	runs := 0
-	dying := giverFunc(func(w io.Writer, r *ledger.Request) error {
+	dying := giverFunc(func(w io.Writer, r *catchup.Request) error {
 		if runs++; runs > 5 {
 			return io.ErrUnexpectedEOF
 		}
@@ -324,11 +327,11 @@ func TestAStateThatCameOnlyInPartLeavesNoTrace(t *testing.T) {
 	}
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	disk := vfs.NewMem()
-	o := ledger.Options{Dir: "new", FS: disk}
-	crashed := ledger.Options{Dir: o.Dir, FS: vfs.NewMem()}
+	o := store.Options{Dir: "new", FS: disk}
+	crashed := store.Options{Dir: o.Dir, FS: vfs.NewMem()}
 	l := fx.Must(ledger.Open(o, &a.team.Genesis))
 	levels := 0
-	_, err := l.Taker.CatchUp(fx.Must(a.History.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
+	_, err := l.Taker.CatchUp(fx.Must(a.History.Target()), from(giverFunc(func(w io.Writer, r *catchup.Request) error {
 		if ledger.AsksForDirs(r) {
 			levels++
 		}
@@ -348,7 +351,7 @@ func TestAStateThatCameOnlyInPartLeavesNoTrace(t *testing.T) {
 	fx.Must(0, l.Close())
 
 	a.save(fx.Update(a.client.Policy, fx.Do(format.Remove, "gone")), 0)
-	for _, a.Options = range []ledger.Options{o, crashed} {
+	for _, a.Options = range []store.Options{o, crashed} {
 		a.Restart()
 		fx.Must(0, a.Saver.Checkpoint(unpaced))
 		a.Restart() // which checks the tree against its hashes
@@ -369,7 +372,7 @@ func TestALedgerOfAnotherHistoryIsToldSoAndLeftAsItIs(t *testing.T) {
 		fx.Must(0, forked.Saver.Checkpoint(unpaced))
 		before := forked.StoredRecords(sharedKinds + "klm")
 		_, err := forked.Taker.CatchUp(fx.Must(a.History.Target()), from(forked.Ledger, a.Ledger))
-		if !errors.Is(err, ledger.ErrOtherHistory) || !maps.Equal(forked.StoredRecords(sharedKinds+"klm"), before) {
+		if !errors.Is(err, catchup.ErrOtherHistory) || !maps.Equal(forked.StoredRecords(sharedKinds+"klm"), before) {
 			t.Errorf("with %d epochs of %d: %v", size, a.Size(), err)
 		}
 		forked.Close()
@@ -385,7 +388,7 @@ func TestNothingIsTakenThatDoesNotMatchTheHead(t *testing.T) {
 		fx.Must(0, each.Saver.Checkpoint(unpaced))
 	}
 	garbler := func(at int) giver {
-		return giverFunc(func(w io.Writer, r *ledger.Request) error {
+		return giverFunc(func(w io.Writer, r *catchup.Request) error {
 			var answer bytes.Buffer
 			fx.Must(0, a.Giver.Give(&answer, r))
 			if ledger.IsCheckedByHashes(r) {
@@ -400,9 +403,9 @@ func TestNothingIsTakenThatDoesNotMatchTheHead(t *testing.T) {
 		liars = append(liars, garbler(at))
 	}
 	for _, liar := range liars {
-		o := ledger.Options{Dir: "new", FS: vfs.NewMem()}
+		o := store.Options{Dir: "new", FS: vfs.NewMem()}
 		// The two take turns, so that the liar is asked first for each piece.
-		both := ledger.Fetch{Sources: []ledger.Source{func(r *ledger.Request, read func(io.Reader) bool) error {
+		both := catchup.Fetch{Sources: []catchup.Source{func(r *catchup.Request, read func(io.Reader) bool) error {
 			enough := false
 			for _, source := range from(liar, a.Ledger).Sources {
 				if !enough {
@@ -429,21 +432,21 @@ func TestANewLedgerFetchesTheResultsThatADeviceIsOwed(t *testing.T) {
 		s.save(fx.Write("later", 1))
 		s.checkpoint()
 	}
-	s.Limit(ledger.Limits{Horizon: s.Size()})
+	s.Limit(epoch.Limits{Horizon: s.Size()})
 	s.checkpoint()
 	fx.Must(s.Pruner.Prune(unpaced))
-	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &team.Genesis, fx.Must(s.History.Target()), from(s.Ledger))
+	l, _, err := catchUp(store.Options{Dir: "new", FS: vfs.NewMem()}, &team.Genesis, fx.Must(s.History.Target()), from(s.Ledger))
 	fx.Must(0, err)
 	defer l.Close()
 	remains := s.AsRemains()
-	backfill(l, giverFunc(func(w io.Writer, r *ledger.Request) error {
+	backfill(l, giverFunc(func(w io.Writer, r *catchup.Request) error {
 		if !ledger.AsksForRun(r) {
 			return s.Giver.Give(w, r)
 		}
 		return remains.Give(w, ledger.StartingAt(r, s.History.Horizon()-1))
 	}))
 	fx.Must(l.Pruner.Prune(unpaced))
-	if _, _, err := l.Past.Find(away.Device, 1); !errors.Is(err, ledger.ErrWanted) || !l.History.Lack().IsZero() {
+	if _, _, err := l.Past.Find(away.Device, 1); !errors.Is(err, store.ErrWanted) || !l.History.Lack().IsZero() {
 		t.Errorf("before they have come, it lacks %q, and a result gave %v", l.History.Lack(), err)
 	}
 	backfill(l, s.Ledger)
@@ -460,11 +463,11 @@ func TestAStateIsNotPrunedWhileItIsBeingFetched(t *testing.T) {
 	a.save(fx.Update(a.client.Policy, fx.Do(format.MakeDir, "d"), a.write("d/f")), 0)
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	target := fx.Must(a.History.Target())
-	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, target, from(giverFunc(func(w io.Writer, r *ledger.Request) error {
+	l, _, err := catchUp(store.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, target, from(giverFunc(func(w io.Writer, r *catchup.Request) error {
 		if ledger.AsksForDirs(r) {
 			a.save(fx.Update(a.client.Policy, fx.Do(format.RemoveTree, "d")), 0)
 			a.prune()
-			a.limit(ledger.Limits{Horizon: a.Size()})
+			a.limit(epoch.Limits{Horizon: a.Size()})
 			a.prune()
 		}
 		return a.Giver.Give(w, r)
@@ -487,7 +490,7 @@ func TestEpochsAreReplayedLaterThoughTheHorizonHasRisenIntoThem(t *testing.T) {
 		if err := w.Taker.Backfill(source, func() { stopped = io.ErrClosedPipe }); !errors.Is(err, io.ErrClosedPipe) || w.History.Lack().NeedsOthers() || w.Store.Sought() {
 			w.t.Fatalf("it lacks %q: %v", w.History.Lack(), err)
 		}
-		w.limit(ledger.Limits{Horizon: w.Size() * 2 / 3})
+		w.limit(epoch.Limits{Horizon: w.Size() * 2 / 3})
 		w.prune()
 		backfill(w.Ledger)
 		w.prune()
@@ -502,14 +505,14 @@ func TestEpochsThatHaveExpiredOnlyElsewhereStayWanted(t *testing.T) {
 	for range 6 {
 		a.save(fx.Update(a.client.Policy, a.write("file")), 0)
 	}
-	a.limit(ledger.Limits{Horizon: 3})
+	a.limit(epoch.Limits{Horizon: 3})
 	a.prune()
-	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.History.Target()), from(a.Ledger))
+	l, _, err := catchUp(store.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.History.Target()), from(a.Ledger))
 	fx.Must(0, err)
 	defer l.Close()
 	a.save(fx.Update(a.client.Policy, a.write("file")), 0)
 	a.prune()
-	a.limit(ledger.Limits{Horizon: a.Size()})
+	a.limit(epoch.Limits{Horizon: a.Size()})
 	a.Store.EndLoan()
 	a.prune()
 	if backfill(l, a.Ledger); len(l.History.Lack().Epochs) == 0 {

@@ -12,6 +12,9 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 const peakUpdates, peakEpochs = 3000, 750 // a second
@@ -64,7 +67,7 @@ func BenchmarkCold(b *testing.B) {
 
 // playPeak has a quarter of the updates make a file, and some remove one.
 func (s *estate) playPeak(seconds int, made *[]format.Path) {
-	var updates []ledger.Entry
+	var updates []epoch.Entry
 	for range seconds * peakEpochs {
 		for range peakUpdates / peakEpochs {
 			updates = append(updates, s.peakUpdate(made))
@@ -76,9 +79,9 @@ func (s *estate) playPeak(seconds int, made *[]format.Path) {
 
 func (s *estate) coolAll() {
 	out := cold.Sink{Put: s.blocks.put}
-	order := func(g *ledger.Cooling) bool {
+	order := func(g *epoch.Cooling) bool {
 		s.index++
-		s.Writer.Apply(s.index, []ledger.Item{{Cooling: g}})
+		s.Writer.Apply(s.index, []epoch.Item{{Cooling: g}})
 		return g != nil
 	}
 	fx.Must(0, s.Saver.Checkpoint(nothing))
@@ -113,10 +116,10 @@ func (s *estate) timed(what string, work func()) {
 func BenchmarkReturn(b *testing.B) {
 	s := openEstate(b)
 	s.coolAll()
-	away := ledger.Options{Dir: b.TempDir(), Blocks: s.blocks.get}
+	away := store.Options{Dir: b.TempDir(), Blocks: s.blocks.get}
 	snapshot, w := io.Pipe()
 	go func() { w.CloseWithError(s.Store.Snapshot(w)) }()
-	fx.Must(0, ledger.Receive(away, snapshot))
+	fx.Must(0, store.Receive(away, snapshot))
 	var made []format.Path
 	for second := 2; second <= *peakSeconds; second += 2 {
 		s.playPeak(2, &made)
@@ -126,7 +129,7 @@ func BenchmarkReturn(b *testing.B) {
 		}
 	}
 	var moved byteCount
-	counting := giverFunc(func(w io.Writer, r *ledger.Request) error { return s.Giver.Give(io.MultiWriter(w, &moved), r) })
+	counting := giverFunc(func(w io.Writer, r *catchup.Request) error { return s.Giver.Give(io.MultiWriter(w, &moved), r) })
 	step := func(what string, work func()) {
 		s.timed(what, work)
 		fmt.Printf("  %d MB moved\n", moved>>20)

@@ -17,6 +17,9 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A blockStore holds cold history in memory.
@@ -92,9 +95,9 @@ func (c *cooler) sweep() {
 // work also makes epochs of many changes, in which a directory can be made, filled, moved and removed.
 func (c *cooler) work(mayExpire bool) {
 	c.wander(1+c.rand.IntN(6), mayExpire)
-	var entries []ledger.Entry
+	var entries []epoch.Entry
 	for range 8 {
-		entries = append(entries, ledger.Entry{Structure: c.client.SignCounted(fx.Update(c.client.Policy, c.randomChange(c.rand))).Structure})
+		entries = append(entries, epoch.Entry{Structure: c.client.SignCounted(fx.Update(c.client.Policy, c.randomChange(c.rand))).Structure})
 	}
 	c.Order(entries)
 	fx.Must(c.client.Accept(c.Answer(c.client, nil, c.Size(), nil)))
@@ -105,7 +108,7 @@ func (c *cooler) work(mayExpire bool) {
 func (c *cooler) checkAnswers() {
 	twin, head := c.Fork(c.Size()), c.Size()
 	defer twin.Close()
-	same := func(what string, size uint64, ask func(ledger.Archive) (codec.Value, error)) {
+	same := func(what string, size uint64, ask func(archive.Archive) (codec.Value, error)) {
 		got, err := ask(c.Archive())
 		if err != nil || !bytes.Equal(codec.Encode(got), codec.Encode(fx.Must(ask(twin.Archive())))) {
 			c.t.Fatalf("%s at size %d is wrong, with the horizon at %d and cold history up to %d: %v", what, size, c.History.Horizon(), c.History.Chain().End(), err)
@@ -124,9 +127,9 @@ func (c *cooler) checkAnswers() {
 			continue
 		}
 		path := c.randomChange(c.rand).Path
-		same("a trace", size, func(a ledger.Archive) (codec.Value, error) { return a.Trace(size, head, path) })
-		same("an excerpt", size, func(a ledger.Archive) (codec.Value, error) { return a.Excerpt(size, size+1, head) })
-		c.checkLocate(twin, ledger.Sighting{ID: fx.Must(twin.Past.Epoch(size - 1)).Stat(path).ID, Path: path, At: size})
+		same("a trace", size, func(a archive.Archive) (codec.Value, error) { return a.Trace(size, head, path) })
+		same("an excerpt", size, func(a archive.Archive) (codec.Value, error) { return a.Excerpt(size, size+1, head) })
+		c.checkLocate(twin, archive.Sighting{ID: fx.Must(twin.Past.Epoch(size - 1)).Stat(path).ID, Path: path, At: size})
 		for _, n := range fx.Must(twin.Past.Epoch(size)).Counted {
 			if e, _, err := c.Past.Find(n.Structure.Device, n.Structure.Counter); err != nil || e.Header.Number != size {
 				c.t.Fatalf("a structure of epoch %d is not found there: %v", size, err)
@@ -141,7 +144,7 @@ func (c *cooler) checkAnswers() {
 	c.checkBlocks(needed)
 }
 
-func (c *cooler) checkLocate(twin *fx.Server, s ledger.Sighting) {
+func (c *cooler) checkLocate(twin *fx.Server, s archive.Sighting) {
 	path, removedBy, err := c.Archive().Locate(s)
 	if wantPath, wantRemovedBy, _ := twin.Archive().Locate(s); s.ID != 0 && (err != nil || !reflect.DeepEqual(path, wantPath) || removedBy != wantRemovedBy) {
 		c.t.Fatalf("an entry of size %d is located wrongly: %v", s.At, err)
@@ -221,14 +224,14 @@ func TestASnapshotOfAColdStateOutlastsItsNeighbours(t *testing.T) {
 			}
 			if round > 4 {
 				c.work(false)
-				c.limit(ledger.Limits{Horizon: c.Size()}) // beyond the chain
+				c.limit(epoch.Limits{Horizon: c.Size()}) // beyond the chain
 				c.sweep()
 				c.checkAnswers()
 			}
 		}
 		c.snapshot(0, 0)
 		c.snapshot(1, 0)
-		c.limit(ledger.Limits{Horizon: c.Size()})
+		c.limit(epoch.Limits{Horizon: c.Size()})
 		if c.sweep(); len(c.blockStore.blocks) > 0 {
 			t.Errorf("%d blocks outlast the snapshots", len(c.blockStore.blocks))
 		}
@@ -244,7 +247,7 @@ func TestAColdSnapshotKeepsAFileThatWarmHistoryHasRemoved(t *testing.T) {
 	c := newCooler(newWanderer(t, 0))
 	c.snapshot(0, c.update(c.write("a")))
 	c.coolAll()
-	c.limit(ledger.Limits{Horizon: c.update(fx.Do(format.Remove, "a"))})
+	c.limit(epoch.Limits{Horizon: c.update(fx.Do(format.Remove, "a"))})
 	c.sweep()
 	c.checkAnswers()
 }
@@ -286,8 +289,8 @@ func TestColdHistoryLeavesTheLedger(t *testing.T) {
 
 func TestARunThatComesTooLateIsVoid(t *testing.T) {
 	for name, meanwhile := range map[string]func(*cooler){
-		"a sweep":     func(c *cooler) { c.Order(nil); c.limit(ledger.Limits{SweepFence: c.Size()}) },
-		"expiry":      func(c *cooler) { c.limit(ledger.Limits{Horizon: 2}) },
+		"a sweep":     func(c *cooler) { c.Order(nil); c.limit(epoch.Limits{SweepFence: c.Size()}) },
+		"expiry":      func(c *cooler) { c.limit(epoch.Limits{Horizon: 2}) },
 		"another run": func(c *cooler) { c.cool(c.Size()) },
 	} {
 		c := newCooler(newWanderer(t, 0))
@@ -312,7 +315,7 @@ func TestLostColdHistoryStopsOnlySweepsAndOnlyUntilItExpires(t *testing.T) {
 	_, oldState := c.Archive().OldState(2, c.Size(), nil)
 	_, epochs := c.Archive().Epochs(1, 3)
 	for _, err := range []error{oldState, epochs, c.Lister.Contents(0, unpaced, func(format.Hash, uint8) error { return nil })} {
-		if !errors.Is(err, ledger.ErrLost) {
+		if !errors.Is(err, store.ErrLost) {
 			t.Errorf("what needs lost history gives %v", err)
 		}
 	}
@@ -322,7 +325,7 @@ func TestLostColdHistoryStopsOnlySweepsAndOnlyUntilItExpires(t *testing.T) {
 	if _, _, err := c.Past.Find(pending.Device, pending.Counter); err != nil {
 		t.Errorf("a device's last result needs a block: %v", err)
 	}
-	c.Limit(ledger.Limits{Horizon: c.Size()})
+	c.Limit(epoch.Limits{Horizon: c.Size()})
 	if c.sweep(); c.Store.Err() != nil {
 		t.Error(c.Store.Err())
 	}
@@ -330,7 +333,7 @@ func TestLostColdHistoryStopsOnlySweepsAndOnlyUntilItExpires(t *testing.T) {
 
 func TestALedgerFollowsThroughColdHistory(t *testing.T) {
 	c := newCooler(newWanderer(t, 0))
-	away := ledger.Options{Dir: "away", FS: vfs.NewMem(), Blocks: c.get}
+	away := store.Options{Dir: "away", FS: vfs.NewMem(), Blocks: c.get}
 	c.work(false)
 	l, _, err := catchUp(away, &c.team.Genesis, fx.Must(c.History.Target()), from(c.Ledger))
 	backfill(fx.Must(l, err), c.Ledger)

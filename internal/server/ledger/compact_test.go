@@ -7,7 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 func TestExpiredHistoryLeavesTheDisk(t *testing.T) {
@@ -28,7 +28,7 @@ func TestExpiredHistoryLeavesTheDisk(t *testing.T) {
 		}
 		fx.Must(0, a.Saver.Checkpoint(unpaced))
 	}
-	a.limit(ledger.Limits{Horizon: a.Size()})
+	a.limit(epoch.Limits{Horizon: a.Size()})
 	a.prune()
 	fx.Must(0, a.Pruner.Compact(t.Context()))
 	if tables := a.Settle().Total().TablesSize; tables > 20<<20 {

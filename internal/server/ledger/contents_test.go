@@ -8,7 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // Backups and sweeps go by this list. With a file too few they lose it, and with one too many they wait for blocks that are gone.
@@ -28,7 +28,7 @@ func TestTheServedContentsAreTheFilesOfTheServedStates(t *testing.T) {
 			case n < 5:
 				a.snapshot(uint32(r.IntN(min(len(a.client.Policy.Snapshots)+1, 3))), uint64(r.IntN(2))*served)
 			case n < 7:
-				a.limit(ledger.Limits{Horizon: served})
+				a.limit(epoch.Limits{Horizon: served})
 				a.prune()
 				a.Restart()
 				a.checkServed(was)

@@ -16,7 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/abuse"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/apply"
 )
 
 // results orders updates in one entry of the log, and replays what that makes.
@@ -30,7 +30,7 @@ func (s *story) results(updates ...[]format.Change) (statuses []format.Status) {
 		reply := s.Answer(s.writer, nil, s.Size(), nil)
 		a, err := s.writer.Accept(reply)
 		for i := range reply.Epochs {
-			if size := len(codec.Encode(&reply.Epochs[i])); size > ledger.MaxEpochBytes {
+			if size := len(codec.Encode(&reply.Epochs[i])); size > apply.MaxEpochBytes {
 				s.t.Fatalf("an epoch has %d bytes", size)
 			}
 		}

@@ -13,6 +13,10 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // removeManyFiles leaves a history in which the larger kinds of record fill several blocks of a table.
@@ -46,7 +50,7 @@ func (a *aging) damaged(s *fixture.Server, flips ...flip) *ledger.Remains {
 		names[at.kind], sizes[at.kind] = s.LargestTable(at.kind)
 	}
 	s.Close()
-	o := ledger.Options{Dir: s.Options.Dir, FS: vfs.NewMem(), Blocks: s.Options.Blocks}
+	o := store.Options{Dir: s.Options.Dir, FS: vfs.NewMem(), Blocks: s.Options.Blocks}
 	fixture.Must(vfs.Clone(s.Options.FS, o.FS, o.Dir, o.Dir))
 	s.Ledger = fixture.Must(ledger.Open(s.Options, &a.team.Genesis))
 
@@ -67,7 +71,7 @@ func (a *aging) damaged(s *fixture.Server, flips ...flip) *ledger.Remains {
 func (a *aging) successor(of *ledger.Remains, others ...giver) *ledger.Ledger {
 	a.t.Helper()
 	sources := append([]giver{of}, others...)
-	o := ledger.Options{Dir: "successor", FS: vfs.NewMem(), Blocks: a.Options.Blocks}
+	o := store.Options{Dir: "successor", FS: vfs.NewMem(), Blocks: a.Options.Blocks}
 	if err := ledger.Succeed(o, &a.team.Genesis, fixture.Must(of.Target()), from(sources...)); err != nil {
 		a.t.Fatal(err)
 	}
@@ -144,7 +148,7 @@ func TestALedgerIsMadeFromTwoWhoseBadBlocksAlternateOrAreNeighbours(t *testing.T
 // A miser gives at most two epochs at a time.
 type miser struct{ giver }
 
-func (m miser) Give(w io.Writer, r *ledger.Request) error {
+func (m miser) Give(w io.Writer, r *catchup.Request) error {
 	if ledger.AsksForRun(r) {
 		r = ledger.Narrowed(r, 2)
 	}
@@ -175,7 +179,7 @@ func TestAPresentStateThatNobodyCanReadIsMadeAgainFromTheHorizon(t *testing.T) {
 		a := newAging(t)
 		a.save(fixture.Update(a.client.Policy, a.write("early")), 0)
 		if expires {
-			a.limit(ledger.Limits{Horizon: a.Size()})
+			a.limit(epoch.Limits{Horizon: a.Size()})
 			a.prune()
 			a.Restart()
 		}
@@ -202,7 +206,7 @@ func TestNothingComesFromALedgerThatLacksTheRecords(t *testing.T) {
 	}
 	pruned := a.Fork(a.Size())
 	fixture.Must(0, pruned.Saver.Checkpoint(unpaced))
-	pruned.Limit(ledger.Limits{Horizon: pruned.Size()})
+	pruned.Limit(epoch.Limits{Horizon: pruned.Size()})
 	helpers := map[string]giver{"equally damaged": a.damaged(a.Server, flip{'e', 10})}
 	for name, s := range map[string]*fixture.Server{"shorter": shorter, "forked": forked, "pruned": pruned} {
 		defer s.Close()
@@ -230,7 +234,7 @@ func TestALedgerIsMadeThoughAllHaveLostTheSameEpochs(t *testing.T) {
 	one, other := a.damaged(a.Server, flip{'e', 5}), a.damaged(a.Server, flip{'e', 5})
 	l := a.successor(one, other)
 	lack := l.History.Lack()
-	if len(lack.Epochs) != 1 || lack.Epochs[0].To-lack.Epochs[0].From > 2 || !slices.Equal(lack.Unreplayed, ledger.Spans{{From: lack.Epochs[0].From, To: resumes}}) {
+	if len(lack.Epochs) != 1 || lack.Epochs[0].To-lack.Epochs[0].From > 2 || !slices.Equal(lack.Unreplayed, epoch.Spans{{From: lack.Epochs[0].From, To: resumes}}) {
 		t.Fatalf("one bad block has cost %v", lack)
 	}
 	lost := lack.Epochs[0].From
@@ -244,12 +248,12 @@ func TestALedgerIsMadeThoughAllHaveLostTheSameEpochs(t *testing.T) {
 	_, replayErr := l.Past.Replay(lost)
 	_, viewErr := l.Past.View(lost + 1)
 	_, _, findErr := l.Past.Find(a.client.Device, fixture.Must(a.Past.Epoch(lost)).Counted[0].Structure.Counter)
-	_, traceErr := ledger.Archive{Past: l.Past}.Trace(a.Size(), a.Size(), fixture.Path("first/absent"))
+	_, traceErr := archive.Archive{Past: l.Past}.Trace(a.Size(), a.Size(), fixture.Path("first/absent"))
 	for what, err := range map[string]error{
 		"a replay": replayErr, "a state": viewErr, "a structure": findErr, "a trace": traceErr,
 		"a sweep": l.Lister.Contents(0, unpaced, name), "a backup": l.Lister.ServedContents(unpaced, name),
 	} {
-		if !errors.Is(err, ledger.ErrLost) {
+		if !errors.Is(err, store.ErrLost) {
 			t.Errorf("%s got %v", what, err)
 		}
 	}
@@ -269,7 +273,7 @@ func TestLostEpochsHoldNothingUpOnceTheyHaveExpired(t *testing.T) {
 	a.goOnWith(fixture.Must(damaged.Target()), damaged)
 	backfill(a.Ledger, damaged)
 	a.save(fixture.Update(a.client.Policy, a.write("later")), 0)
-	a.limit(ledger.Limits{Horizon: a.Size()})
+	a.limit(epoch.Limits{Horizon: a.Size()})
 	a.prune()
 	backfill(a.Ledger)
 	if a.Store.Wants() || len(a.live()) != 1 {
@@ -289,7 +293,7 @@ func TestAnOldStateIsPutTogetherFromDamagedLedgers(t *testing.T) {
 	a.prune()
 	a.snapshot(0, size)
 	a.save(fixture.Update(a.client.Policy, fixture.Do(format.RemoveTree, "a"), fixture.Do(format.RemoveTree, "b")), 0)
-	a.limit(ledger.Limits{Horizon: a.Size()})
+	a.limit(epoch.Limits{Horizon: a.Size()})
 	a.prune()
 	a.Restart()
 	a.CompactAll()
@@ -297,7 +301,7 @@ func TestAnOldStateIsPutTogetherFromDamagedLedgers(t *testing.T) {
 	early, late := a.damaged(a.Server, flip{'l', 25}), a.damaged(a.Server, flip{'l', 75})
 	a.goOnWith(fixture.Must(early.Target()), early)
 	backfill(a.Ledger, early, early)
-	if _, err := a.Past.View(size); !errors.Is(err, ledger.ErrWanted) || !slices.Equal(a.History.Lack().Bases, []uint64{size}) {
+	if _, err := a.Past.View(size); !errors.Is(err, store.ErrWanted) || !slices.Equal(a.History.Lack().Bases, []uint64{size}) {
 		t.Errorf("a state was made without a directory that no ledger has: %v", err)
 	}
 	backfill(a.Ledger, early, late)

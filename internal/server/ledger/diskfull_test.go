@@ -11,6 +11,7 @@ import (
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A tightDisk cuts the first write to each file short, unless it is roomy.
@@ -54,12 +55,12 @@ func TestWritesThatFindNoRoomWaitForIt(t *testing.T) {
 		t.Fatal("no snapshot")
 	}
 	disk := &tightDisk{FS: vfs.NewMem()}
-	o := ledger.Options{Dir: "/l", FS: disk, Logger: slog.New(slog.DiscardHandler), Closing: t.Context().Done()}
+	o := store.Options{Dir: "/l", FS: disk, Logger: slog.New(slog.DiscardHandler), Closing: t.Context().Done()}
 	var waits atomic.Int32
 	o.OnDiskFull = func() { waits.Add(1) }
 	// The disk fills once the ledger is open: under its log, and then under a table.
 	disk.roomy.Store(true)
-	err := ledger.Receive(o, readerFunc(func(p []byte) (int, error) { disk.roomy.Store(false); return snapshot.Read(p) }))
+	err := store.Receive(o, readerFunc(func(p []byte) (int, error) { disk.roomy.Store(false); return snapshot.Read(p) }))
 	if err != nil || disk.cut.Load() < 2 {
 		t.Fatalf("%v, after %d short writes", err, disk.cut.Load())
 	}

@@ -8,6 +8,9 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A node has fetched the grants of epochs that it never got, and a cluster is rebuilt from it. The new history
@@ -18,7 +21,7 @@ func TestARenumberedLedgerHasNoGrantsOfEpochsThatItLacks(t *testing.T) {
 		grants := []format.Grant{{Device: 0, Key: key, Wrapped: []byte{1}}}
 		edits := format.Edits{Keys: []format.ZoneKey{{ID: key}}, Delivery: &format.Delivery{Grants: format.HashGrants(grants)}}
 		signed := a.client.SignCounted(format.Structure{Op: format.OpAmend, Amendment: a.team.Amendment(a.client.Policy, 0, edits)})
-		a.Order([]ledger.Entry{{Structure: signed.Structure, Grants: grants}})
+		a.Order([]epoch.Entry{{Structure: signed.Structure, Grants: grants}})
 		fx.Must(a.client.Accept(a.Answer(a.client, nil, a.Size(), nil)))
 		fx.Must(0, a.Saver.Checkpoint(unpaced))
 	}
@@ -32,7 +35,7 @@ func TestARenumberedLedgerHasNoGrantsOfEpochsThatItLacks(t *testing.T) {
 	grant(2)
 
 	isDead := false
-	diesAfterTheGrants := giverFunc(func(w io.Writer, r *ledger.Request) error {
+	diesAfterTheGrants := giverFunc(func(w io.Writer, r *catchup.Request) error {
 		if isDead {
 			return io.ErrUnexpectedEOF
 		}
@@ -45,7 +48,7 @@ func TestARenumberedLedgerHasNoGrantsOfEpochsThatItLacks(t *testing.T) {
 	}
 	fx.Must(0, l.Close())
 
-	fx.Must(0, ledger.Renumber(o, 1))
+	fx.Must(0, store.Renumber(o, 1))
 	l = fx.Must(ledger.Open(o, &a.team.Genesis))
 	defer l.Close()
 	if got := fx.Must(l.History.Grants(0)); !slices.EqualFunc(got, want, func(g, h format.Grant) bool { return g.Key == h.Key }) {

@@ -7,7 +7,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 func (s *story) idle(epochs int) {
@@ -58,11 +58,11 @@ func TestAReadIsAnsweredFromABaseThatHasLeftMemory(t *testing.T) {
 
 // readAt returns the reply to a read whose epoch is its own base, for a client that has accepted that.
 func (s *story) readAt(size uint64, queries ...format.Query) []byte {
-	read, receipt := &ledger.Read{Queries: queries}, &ledger.Receipt{Base: size}
+	read, receipt := &reply.Read{Queries: queries}, &reply.Receipt{Base: size}
 	read.Epoch, receipt.Epoch = size-1, size-1
-	plan := ledger.Plan{Reads: []*ledger.Read{read}, Receipts: []*ledger.Receipt{receipt}, Builder: ledger.NewProofBuilder()}
+	plan := reply.Plan{Reads: []*reply.Read{read}, Receipts: []*reply.Receipt{receipt}, Builder: reply.NewProofBuilder()}
 	defer plan.Builder.Release()
-	reply := fx.Must(s.Replier.Reply(&ledger.Cursor{Size: size, TallySize: size, VectorSize: size}, plan))
+	reply := fx.Must(s.Replier.Reply(&reply.Cursor{Size: size, TallySize: size, VectorSize: size}, plan))
 	if !read.Answered {
 		s.t.Fatal("the read is not answered")
 	}

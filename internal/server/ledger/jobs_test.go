@@ -5,7 +5,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 func TestPruningKeepsOnlyTheLastStructureOfAJobsSlot(t *testing.T) {
@@ -26,7 +26,7 @@ func TestPruningKeepsOnlyTheLastStructureOfAJobsSlot(t *testing.T) {
 	if _, _, err := a.Past.Find(format.FirstJob, 1); err != nil {
 		t.Fatalf("a structure that has not expired: %v", err)
 	}
-	a.limit(ledger.Limits{Horizon: a.Size()})
+	a.limit(epoch.Limits{Horizon: a.Size()})
 	a.prune()
 	a.Restart()
 	for counter := uint32(1); counter <= 3; counter++ {
@@ -51,7 +51,7 @@ func TestPruningKeepsWhatAJobHasNotHeardOf(t *testing.T) {
 	a.client = maker
 	a.save(fixture.Update(team.Policy, a.write("g")), 0)
 	a.prune()
-	a.limit(ledger.Limits{Horizon: a.Size()})
+	a.limit(epoch.Limits{Horizon: a.Size()})
 	a.prune()
 	a.Restart()
 	for counter := uint32(1); counter <= 4; counter++ {

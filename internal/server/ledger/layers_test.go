@@ -9,7 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // Directories that need several pages and an outline are filled, rewritten, moved
@@ -49,7 +49,7 @@ func TestLargeDirectoriesKeepTheirPast(t *testing.T) {
 				a.snapshot(0, a.Size())
 			}
 			if step%20 == 19 {
-				a.limit(ledger.Limits{Horizon: a.Size() - 6})
+				a.limit(epoch.Limits{Horizon: a.Size() - 6})
 				a.prune()
 				a.Restart()
 				a.checkKept(was, heads)
@@ -57,7 +57,7 @@ func TestLargeDirectoriesKeepTheirPast(t *testing.T) {
 		}
 		a.snapshot(0, 0)
 		fx.Must(0, a.Saver.Checkpoint(unpaced))
-		a.limit(ledger.Limits{Horizon: a.Size()})
+		a.limit(epoch.Limits{Horizon: a.Size()})
 		a.prune()
 		if live, want := a.live(), a.files(a.Size()); !reflect.DeepEqual(live, want) {
 			t.Errorf("%d blocks are live, for %d files", len(live), len(want))
@@ -83,7 +83,7 @@ func TestARewrittenDirectoryDoesNotGrow(t *testing.T) {
 		}
 		a.save(format.Structure{Op: format.OpSeal}, 0)
 		fx.Must(0, a.Saver.Checkpoint(unpaced))
-		a.limit(ledger.Limits{Horizon: a.Size()})
+		a.limit(epoch.Limits{Horizon: a.Size()})
 		a.prune()
 		fx.Must(0, a.Store.Snapshot(&sizes[round]))
 	}
@@ -110,7 +110,7 @@ func TestOwedStructuresOutliveTheirCheckpoints(t *testing.T) {
 		for _, prune := range []bool{false, true} {
 			if prune {
 				s.catchUp(s.writer)
-				s.Limit(ledger.Limits{Horizon: s.Size()})
+				s.Limit(epoch.Limits{Horizon: s.Size()})
 				s.checkpoint()
 				fx.Must(s.Pruner.Prune(nothing))
 			}

@@ -12,12 +12,15 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 func TestALeapMovesOnlyWhatHasChanged(t *testing.T) {
 	const files = 2000
 	for _, isShortLived := range []bool{false, true} {
-		a, away := newAging(t), ledger.Options{Dir: "away", FS: vfs.NewMem()}
+		a, away := newAging(t), store.Options{Dir: "away", FS: vfs.NewMem()}
 		var changes []format.Change
 		for i := range files {
 			changes = append(changes, a.write(fmt.Sprint(i)))
@@ -35,10 +38,10 @@ func TestALeapMovesOnlyWhatHasChanged(t *testing.T) {
 			a.save(fx.Update(a.client.Policy, fx.Do(format.Remove, "last")), 0)
 		}
 		a.save(fx.Update(a.client.Policy, a.write("1"), fx.Do(format.Remove, "2")), 0)
-		a.limit(ledger.Limits{Horizon: a.Size()})
+		a.limit(epoch.Limits{Horizon: a.Size()})
 		fx.Must(0, a.Saver.Checkpoint(unpaced))
 		var moved byteCount
-		counting := giverFunc(func(w io.Writer, r *ledger.Request) error { return a.Giver.Give(io.MultiWriter(w, &moved), r) })
+		counting := giverFunc(func(w io.Writer, r *catchup.Request) error { return a.Giver.Give(io.MultiWriter(w, &moved), r) })
 		l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), from(counting))
 		if fx.Must(0, err); !leapt || !maps.Equal(present(l), a.presentContents()) || !isShortLived && moved > files {
 			t.Errorf("it has other files, or has not leapt (%v), or has moved too much (%d bytes)", leapt, moved)
@@ -53,17 +56,17 @@ func present(l *ledger.Ledger) map[format.Hash]bool {
 
 // The first source breaks off in each answer, so a part of the directory is written in vain.
 func TestALargeDirectoryIsGivenTakenAndLoadedInRanges(t *testing.T) {
-	a, away := newAging(t), ledger.Options{Dir: "away", FS: vfs.NewMem(), TreeMemory: 4 << 20}
+	a, away := newAging(t), store.Options{Dir: "away", FS: vfs.NewMem(), TreeMemory: 4 << 20}
 	ledger.ReadDirsInRangesOf(&a.Options, 100<<10)
 	ledger.ReadDirsInRangesOf(&away, 70<<10)
 	a.Restart()
-	halting := giverFunc(func(w io.Writer, r *ledger.Request) error {
+	halting := giverFunc(func(w io.Writer, r *catchup.Request) error {
 		var answer bytes.Buffer
 		fx.Must(0, a.Giver.Give(&answer, r))
 		w.Write(answer.Bytes()[:answer.Len()/2])
 		return io.ErrUnexpectedEOF
 	})
-	both := ledger.Fetch{Sources: []ledger.Source{func(r *ledger.Request, read func(io.Reader) bool) error {
+	both := catchup.Fetch{Sources: []catchup.Source{func(r *catchup.Request, read func(io.Reader) bool) error {
 		if ledger.AsksForDirs(r) {
 			from(halting).Sources[0](r, read)
 		}
@@ -82,7 +85,7 @@ func TestALargeDirectoryIsGivenTakenAndLoadedInRanges(t *testing.T) {
 			}
 			fx.Must(0, a.Saver.Checkpoint(unpaced))
 		}
-		a.limit(ledger.Limits{Horizon: a.Size()})
+		a.limit(epoch.Limits{Horizon: a.Size()})
 		fx.Must(0, a.Saver.Checkpoint(unpaced))
 		l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.History.Target()), both)
 		if fx.Must(0, err); !leapt || !maps.Equal(present(l), a.presentContents()) {
@@ -110,13 +113,13 @@ func TestALargeDirectoryIsGivenFromBetweenTwoCheckpoints(t *testing.T) {
 	fx.Must(0, twin.Saver.Checkpoint(unpaced))
 	a.save(fx.Update(a.client.Policy, a.write("later")), 0)
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
-	dirsFromAnother := giverFunc(func(w io.Writer, r *ledger.Request) error {
+	dirsFromAnother := giverFunc(func(w io.Writer, r *catchup.Request) error {
 		if ledger.AsksForDirs(r) {
 			return a.Giver.Give(w, r)
 		}
 		return twin.Giver.Give(w, r)
 	})
-	l, leapt, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(twin.History.Target()), from(dirsFromAnother))
+	l, leapt, err := catchUp(store.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(twin.History.Target()), from(dirsFromAnother))
 	defer fx.Must(l, err).Close()
 	if !leapt || !maps.Equal(present(l), present(twin.Ledger)) {
 		t.Errorf("it has other files, or has not leapt (%v)", leapt)

@@ -8,7 +8,8 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // Of expired epochs only the hashes are left, and the subtrees above them from 32 epochs up. One ledger has
@@ -20,14 +21,14 @@ func TestTheHashesOfExpiredEpochsAreJoinedFromTwoDamagedLedgers(t *testing.T) {
 	}
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	var damaged []giver
-	for _, lost := range []ledger.Span{{From: 390, To: 781}, {From: 781, To: 1170}} {
+	for _, lost := range []epoch.Span{{From: 390, To: 781}, {From: 781, To: 1170}} {
 		s := a.Fork(a.Size())
 		defer s.Close()
 		fx.Must(0, s.Saver.Checkpoint(unpaced))
 		s.LoseExpiredHashes(lost)
 		damaged = append(damaged, s.AsRemains())
 	}
-	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.History.Target()), from(damaged...))
+	l, _, err := catchUp(store.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.History.Target()), from(damaged...))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,6 +22,9 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 var team = fx.NewTeam(0, 1)
@@ -145,12 +148,12 @@ func TestSnapshot(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, n := range []int{0, snapshot.Len() / 2, snapshot.Len() - 1} {
-		if ledger.Receive(ledger.Options{Dir: "d", FS: vfs.NewMem()}, bytes.NewReader(snapshot.Bytes()[:n])) == nil {
+		if store.Receive(store.Options{Dir: "d", FS: vfs.NewMem()}, bytes.NewReader(snapshot.Bytes()[:n])) == nil {
 			t.Errorf("%d bytes pass for the snapshot", n)
 		}
 	}
 	s.Options.FS = vfs.NewMem()
-	if err := ledger.Receive(s.Options, &snapshot); err != nil {
+	if err := store.Receive(s.Options, &snapshot); err != nil {
 		t.Fatal(err)
 	}
 	if s.Restart(); s.History.Durable() != 60 || !reflect.DeepEqual(s.History.Vouches(), vouches) {
@@ -163,7 +166,7 @@ func TestGrantsAreKeptOnlyIfTheirAmendmentApplies(t *testing.T) {
 	s := newStory(t)
 	for key, void := range []bool{false, true} {
 		op := s.writer.SignCounted(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(s.writer.Policy, 0, format.Edits{})})
-		s.Order([]ledger.Entry{{Structure: op.Structure, Void: void, Grants: []format.Grant{{Device: 1, Key: format.KeyID(key)}}}})
+		s.Order([]epoch.Entry{{Structure: op.Structure, Void: void, Grants: []format.Grant{{Device: 1, Key: format.KeyID(key)}}}})
 		s.catchUp(s.writer)
 	}
 	for range 2 {
@@ -226,7 +229,7 @@ func TestReadersAndCheckpointsRunBesideApply(t *testing.T) {
 		func() error { _, err := l.Past.Replays(1, l.History.Tip().Size()); return err },
 		func() error {
 			size := l.History.Tip().Size()
-			_, err := ledger.Archive{Past: l.Past}.OldState(1+dice.Uint64N(size), size, []format.Query{{Kind: format.List, Limit: 50}})
+			_, err := archive.Archive{Past: l.Past}.OldState(1+dice.Uint64N(size), size, []format.Query{{Kind: format.List, Limit: 50}})
 			return err
 		},
 	} {
@@ -265,9 +268,9 @@ func TestFailedCheckpointLosesNothing(t *testing.T) {
 }
 
 func TestAnotherFileSystemsDisk(t *testing.T) {
-	o := ledger.Options{Dir: "d", FS: vfs.NewMem()}
+	o := store.Options{Dir: "d", FS: vfs.NewMem()}
 	fx.Must(ledger.Open(o, &team.Genesis)).Close()
-	if _, err := ledger.Open(o, &fx.NewTeam(0).Genesis); err == nil || errors.Is(err, ledger.ErrDamaged) {
+	if _, err := ledger.Open(o, &fx.NewTeam(0).Genesis); err == nil || errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -275,7 +278,7 @@ func TestAnotherFileSystemsDisk(t *testing.T) {
 // Only damage that is called so makes a node start afresh. The first record that
 // it reads is no exception.
 func TestRottenTablesAreDamage(t *testing.T) {
-	o := ledger.Options{Dir: t.TempDir()}
+	o := store.Options{Dir: t.TempDir()}
 	fx.Must(ledger.Open(o, &team.Genesis)).Close()
 	fx.Must(ledger.Open(o, &team.Genesis)).Close() // moves the records into a table
 	for _, table := range fx.Must(filepath.Glob(o.Dir + "/*.sst")) {
@@ -283,7 +286,7 @@ func TestRottenTablesAreDamage(t *testing.T) {
 		data[10] ^= 1
 		fx.Must(0, os.WriteFile(table, data, 0o600))
 	}
-	if _, err := ledger.Open(o, &team.Genesis); !errors.Is(err, ledger.ErrDamaged) {
+	if _, err := ledger.Open(o, &team.Genesis); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -311,7 +314,7 @@ func TestDamagedStateIsNotLoaded(t *testing.T) {
 			}
 			it.Close()
 			db.Close()
-			if _, err := ledger.Open(s.Options, &team.Genesis); !errors.Is(err, ledger.ErrDamaged) {
+			if _, err := ledger.Open(s.Options, &team.Genesis); !errors.Is(err, store.ErrDamaged) {
 				t.Errorf("record %c, lost %v: %v", kind, lose, err)
 			}
 		}

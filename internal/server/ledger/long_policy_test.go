@@ -9,11 +9,12 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // amendBeyondAFrame makes more amendments than one message holds, and returns a jump over them.
-func (s *story) amendBeyondAFrame() *ledger.Vouched {
+func (s *story) amendBeyondAFrame() *reply.Vouched {
 	group := format.Group{ID: format.GroupID(len(team.Policy.Groups)), Name: strings.Repeat("g", 255)}
 	edits := format.Edits{Groups: slices.Repeat([]format.Group{group}, 33_000)}
 	for range 4 {
@@ -50,7 +51,7 @@ func TestADeviceCatchesUpOnMoreExpiredAmendmentsThanAFrameHolds(t *testing.T) {
 	}
 	s := newStory(t)
 	jump := s.amendBeyondAFrame()
-	s.Limit(ledger.Limits{Horizon: jump.Size})
+	s.Limit(epoch.Limits{Horizon: jump.Size})
 	if size := len(codec.Encode(s.Answer(team.Client(1), jump, 0, nil))); size > wire.MaxFrame {
 		t.Errorf("the reply has %d bytes, and cannot be sent", size)
 	}

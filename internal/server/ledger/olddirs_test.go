@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 const hugeEntries = 2500
@@ -147,7 +148,7 @@ func TestAHugeDirectoryThatIsPrunedDuringAReadIsNotTakenForDamage(t *testing.T) 
 	s.Restart()
 	fx.Must(s.Archive().OldState(sizes[0], s.Size(), queries[:1]))
 	view := fx.Must(s.Past.View(sizes[0]))
-	s.Limit(ledger.Limits{Horizon: s.Size()})
+	s.Limit(epoch.Limits{Horizon: s.Size()})
 	s.checkpoint()
 	fx.Must(s.Pruner.Prune(nothing))
 	var w merkle.Walk

@@ -19,7 +19,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
@@ -53,7 +53,7 @@ func BenchmarkPaging(b *testing.B) {
 	running.Go(func() { repeat(ctx, 1, func() { uncache("*.pages") }) })
 	running.Go(func() {
 		repeat(ctx, 450, func() {
-			var entries []ledger.Entry
+			var entries []epoch.Entry
 			for range *peakScale {
 				entries = append(entries, s.peakEpoch(&made)...)
 			}

@@ -17,7 +17,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/tree"
 )
 
 // newPaged returns a server with 40 directories of 100 files, and memory for about a tenth of them.
@@ -110,14 +111,14 @@ func TestALedgerThatCannotReadAPageHaltsAndLosesNothing(t *testing.T) {
 	})
 	tip, index := a.History.Tip(), a.History.Durable()
 	update := a.client.SignCounted(fx.Update(a.client.Policy, fx.Do(format.Remove, "3/3")))
-	items := []ledger.Item{{Entries: []ledger.Entry{{Structure: update.Structure}}}}
+	items := []epoch.Item{{Entries: []epoch.Entry{{Structure: update.Structure}}}}
 	isBroken.Store(true)
 	made := a.Writer.Apply(index+1, items)
 	isBroken.Store(false)
-	made = append(made, a.Writer.Apply(index+2, []ledger.Item{{}})...)
+	made = append(made, a.Writer.Apply(index+2, []epoch.Item{{}})...)
 	a.Writer.Skip(index + 3)
 	a.Saver.Checkpoint(unpaced)
-	if len(made) > 0 || a.History.Tip() != tip || a.History.Durable() != index || !errors.Is(a.Store.Err(), ledger.ErrPages) {
+	if len(made) > 0 || a.History.Tip() != tip || a.History.Durable() != index || !errors.Is(a.Store.Err(), tree.ErrPages) {
 		t.Fatalf("it has made %d epochs, and stands at entry %d of %d: %v", len(made), a.History.Durable(), index, a.Store.Err())
 	}
 	a.Restart()

@@ -16,7 +16,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
@@ -68,7 +68,7 @@ func BenchmarkPeak(b *testing.B) {
 
 // peakEpoch returns a 450th of 3,000 updates and 1,600 seals. A quarter of the
 // updates make a file, and some remove one.
-func (s *estate) peakEpoch(made *[]format.Path) (entries []ledger.Entry) {
+func (s *estate) peakEpoch(made *[]format.Path) (entries []epoch.Entry) {
 	for range 10 + rand.IntN(9)/7 {
 		if rand.IntN(4600) < 1600 {
 			entries = append(entries, s.entry())
@@ -79,7 +79,7 @@ func (s *estate) peakEpoch(made *[]format.Path) (entries []ledger.Entry) {
 	return entries
 }
 
-func (s *estate) peakUpdate(made *[]format.Path) ledger.Entry {
+func (s *estate) peakUpdate(made *[]format.Path) epoch.Entry {
 	path := s.some()
 	switch n := rand.IntN(3000); {
 	case n < 750:
@@ -102,7 +102,7 @@ func (s *estate) extras(middle uint64) {
 	runtime.GC()
 	fmt.Printf("an old state: %v, %s\n", reading, memory())
 	s.index++
-	s.Writer.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: middle}}})
+	s.Writer.Apply(s.index, []epoch.Item{{Limits: &epoch.Limits{Horizon: middle}}})
 	s.Saver.Checkpoint(nothing)
 	pruning.add(func() { fx.Must(s.Pruner.Prune(nothing)); time.Sleep(10 * time.Second); s.Settle() }) // Pebble first weighs what was deleted
 	fmt.Printf("pruning: %v, %d MB are left\n", pruning, s.Settle().DiskSpaceUsage()/1e6)
@@ -169,8 +169,8 @@ func BenchmarkTenTimesThePeak(b *testing.B) {
 	b.ReportMetric(applying.Seconds()/float64(*peakSeconds), "apply-cores")
 }
 
-func (s *estate) crowdedEntry() []ledger.Item {
-	items := make([]ledger.Item, 35)
+func (s *estate) crowdedEntry() []epoch.Item {
+	items := make([]epoch.Item, 35)
 	someDevice := func() format.DeviceID { return format.DeviceID(rand.IntN(*benchDevices)) }
 	for i, e := range s.epoch(120) {
 		item := &items[i*len(items)/120]

@@ -10,10 +10,11 @@ import (
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 func TestALaterFormatOfPebbleIsRefusedAndNotTakenForDamage(t *testing.T) {
-	o := ledger.Options{Dir: t.TempDir()}
+	o := store.Options{Dir: t.TempDir()}
 	fx.Must(ledger.Open(o, &team.Genesis)).Close()
 	marker := fx.Must(filepath.Glob(o.Dir + "/marker.format-version.*"))[0]
 	released, isReleased := strings.CutSuffix(marker, ".024")
@@ -24,7 +25,7 @@ func TestALaterFormatOfPebbleIsRefusedAndNotTakenForDamage(t *testing.T) {
 	before := fx.Must(filepath.Glob(o.Dir + "/*"))
 
 	_, err := ledger.Open(o, &team.Genesis)
-	if err == nil || errors.Is(err, ledger.ErrDamaged) || !strings.Contains(err.Error(), "version 25 of Pebble's format") {
+	if err == nil || errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), "version 25 of Pebble's format") {
 		t.Errorf("got %v", err)
 	}
 	if after := fx.Must(filepath.Glob(o.Dir + "/*")); !slices.Equal(before, after) {

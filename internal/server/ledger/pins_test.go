@@ -13,6 +13,10 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/apply"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A pinModel is what a ledger must list, as the rules say it.
@@ -22,7 +26,7 @@ type pinModel struct {
 }
 
 // randomItem returns the item of the epoch after a ledger's tip, and notes what that does.
-func (m *pinModel) randomItem(r *rand.Rand, l *ledger.Ledger) (item ledger.Item) {
+func (m *pinModel) randomItem(r *rand.Rand, l *ledger.Ledger) (item epoch.Item) {
 	size := l.History.Tip().Size()
 	for range r.IntN(3) {
 		item.Pinned = append(item.Pinned, format.DeviceID(r.IntN(2)))
@@ -52,11 +56,11 @@ func listedPins(l *ledger.Ledger) []format.Head {
 // A replica applies a log, whose entries have one item each.
 type replica struct {
 	*ledger.Ledger
-	options ledger.Options
+	options store.Options
 }
 
 func newReplica(t *testing.T) *replica {
-	r := &replica{options: ledger.Options{Dir: "ledger", FS: vfs.NewMem()}}
+	r := &replica{options: store.Options{Dir: "ledger", FS: vfs.NewMem()}}
 	r.Ledger = fx.Must(ledger.Open(r.options, &team.Genesis))
 	t.Cleanup(func() { r.Close() })
 	return r
@@ -64,9 +68,9 @@ func newReplica(t *testing.T) *replica {
 
 func (r *replica) applyRest(log [][]byte) {
 	for size := r.History.Tip().Size(); size <= uint64(len(log)); size++ {
-		var item ledger.Item
+		var item epoch.Item
 		fx.Must(0, codec.Decode(log[size-1], &item))
-		r.Writer.Apply(size, []ledger.Item{item})
+		r.Writer.Apply(size, []epoch.Item{item})
 	}
 }
 
@@ -87,7 +91,7 @@ func TestPinsEndOnlyWithTheirOwnersHoweverALedgerGetsThem(t *testing.T) {
 		"restore": func(r, source *replica) {
 			var backup bytes.Buffer
 			r.options.FS = vfs.NewMem()
-			fx.Must(0, cmp.Or(source.Store.Snapshot(&backup), ledger.Receive(r.options, &backup), ledger.Renumber(r.options, 1)))
+			fx.Must(0, cmp.Or(source.Store.Snapshot(&backup), store.Receive(r.options, &backup), store.Renumber(r.options, 1)))
 			r.Ledger = fx.Must(ledger.Open(r.options, &team.Genesis))
 		},
 	}
@@ -118,7 +122,7 @@ func TestPinsEndOnlyWithTheirOwnersHoweverALedgerGetsThem(t *testing.T) {
 			}
 			backfill(r.Ledger, steady)
 			for size, head := uint64(1), r.History.Tip().Size(); size < head; size++ {
-				x := fx.Must(ledger.Archive{Past: r.Ledger.Past}.Excerpt(size, size+1, head))
+				x := fx.Must(archive.Archive{Past: r.Ledger.Past}.Excerpt(size, size+1, head))
 				if !x.Base.HasTally(x.Tally) || x.Epochs[0].Pins.Hash() != x.Epochs[0].Header.Releases {
 					t.Fatalf("epoch %d cannot be replayed", size)
 				}
@@ -130,12 +134,12 @@ func TestPinsEndOnlyWithTheirOwnersHoweverALedgerGetsThem(t *testing.T) {
 // A cluster may be rebuilt from a ledger that was catching up, and so has epochs without their items.
 func TestAPinWhoseOwnerIsLostStays(t *testing.T) {
 	source, r := newReplica(t), newReplica(t)
-	log := slices.Repeat([][]byte{codec.Encode(&ledger.Item{Pinned: []format.DeviceID{1}})}, 3)
+	log := slices.Repeat([][]byte{codec.Encode(&epoch.Item{Pinned: []format.DeviceID{1}})}, 3)
 	source.applyRest(log)
 	r.applyRest(log[:1])
 	fx.Must(0, source.Saver.Checkpoint(nothing))
 	fx.Must(r.Taker.CatchUp(ledger.WithoutOwners(fx.Must(source.History.Target())), from(source)))
-	r.Writer.Apply(4, []ledger.Item{{Releases: []format.Release{{Device: 0, View: r.History.Head(4)}}}})
+	r.Writer.Apply(4, []epoch.Item{{Releases: []format.Release{{Device: 0, View: r.History.Head(4)}}}})
 	if got, want := listedPins(r.Ledger), []format.Head{r.History.Head(2), r.History.Head(3), r.History.Head(4)}; !slices.Equal(got, want) {
 		t.Errorf("the pins are %v, want %v", got, want)
 	}
@@ -148,7 +152,7 @@ func TestAnItemFromBeforePinsGivesTheHeaderThatItDid(t *testing.T) {
 	r := newReplica(t)
 	want := r.History.Tip().Header
 	want.Number, want.Tickets = 1, tickets
-	r.applyRest([][]byte{old, codec.Encode(new(ledger.Item)), old})
+	r.applyRest([][]byte{old, codec.Encode(new(epoch.Item)), old})
 	if got := fx.Must(r.Past.Header(1)); got != want {
 		t.Errorf("the header is %+v, want %+v", got, want)
 	}
@@ -160,8 +164,8 @@ func TestAnItemFromBeforePinsGivesTheHeaderThatItDid(t *testing.T) {
 func TestABaseIsNeverFarBehindOrExpired(t *testing.T) {
 	s := newStory(t)
 	s.Base = 0
-	for range ledger.MaxLag + 10 {
-		if e := s.Order(nil); e.Header.Lag > ledger.MaxLag {
+	for range apply.MaxLag + 10 {
+		if e := s.Order(nil); e.Header.Lag > apply.MaxLag {
 			t.Fatalf("the base is %d epochs behind", e.Header.Lag)
 		}
 	}
@@ -169,7 +173,7 @@ func TestABaseIsNeverFarBehindOrExpired(t *testing.T) {
 	if s.History.Tip().Header.Base() >= horizon {
 		t.Fatal("the base has risen for no reason")
 	}
-	if s.Limit(ledger.Limits{Horizon: horizon}); s.History.Tip().Header.Base() < horizon {
+	if s.Limit(epoch.Limits{Horizon: horizon}); s.History.Tip().Header.Base() < horizon {
 		t.Error("reads are answered from a state that has expired")
 	}
 }

@@ -12,7 +12,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 func unpaced() error { return nil }
@@ -34,13 +35,13 @@ func newAging(t *testing.T) *aging {
 }
 
 func (a *aging) save(s format.Structure, checked uint64) format.Status {
-	e := a.Order([]ledger.Entry{{Structure: a.client.SignCounted(s).Structure, Checked: checked}})
+	e := a.Order([]epoch.Entry{{Structure: a.client.SignCounted(s).Structure, Checked: checked}})
 	fixture.Must(a.client.Accept(a.Answer(a.client, nil, a.Size(), nil)))
 	return e.Counted[0].Result.Status
 }
 
 // limit keeps the client ahead of the horizon, for which there are no marks.
-func (a *aging) limit(limits ledger.Limits) {
+func (a *aging) limit(limits epoch.Limits) {
 	fixture.Must(a.client.Accept(a.Answer(a.client, nil, a.Size(), nil)))
 	a.Limit(limits)
 }
@@ -124,7 +125,7 @@ func TestPruningKeepsWhatIsRetained(t *testing.T) {
 			case n < 5:
 				a.snapshot(uint32(r.IntN(min(len(a.client.Policy.Snapshots)+1, 3))), uint64(r.IntN(2))*(a.History.Horizon()+r.Uint64N(a.Size()-a.History.Horizon()+1)))
 			case n < 7:
-				a.limit(ledger.Limits{Horizon: a.History.Horizon() + r.Uint64N(a.Size()-a.History.Horizon()+1)})
+				a.limit(epoch.Limits{Horizon: a.History.Horizon() + r.Uint64N(a.Size()-a.History.Horizon()+1)})
 				a.prune()
 				a.Restart() // or the states would still be in memory
 				a.checkKept(was, heads)
@@ -143,7 +144,7 @@ func (a *aging) checkKept(was map[uint64]map[format.Hash]bool, heads map[uint64]
 			a.t.Fatalf("the head of size %d is no longer known", size)
 		}
 		if size < a.History.Horizon() && !a.client.Policy.IsSnapshot(size) {
-			if _, err := a.Archive().OldState(size, a.Size(), nil); !errors.Is(err, ledger.ErrExpired) {
+			if _, err := a.Archive().OldState(size, a.Size(), nil); !errors.Is(err, store.ErrExpired) {
 				a.t.Fatalf("size %d is before the horizon, and gave %v", size, err)
 			}
 			continue
@@ -189,7 +190,7 @@ func TestOnlyTheHistorysHashesGrow(t *testing.T) {
 			}
 		}
 		a.prune()
-		a.limit(ledger.Limits{Horizon: a.Size()})
+		a.limit(epoch.Limits{Horizon: a.Size()})
 		a.prune()
 		a.prune()
 		fixture.Must(0, a.Store.Snapshot(&sizes[round]))
@@ -210,8 +211,8 @@ func TestWhatComesTooLateIsVoid(t *testing.T) {
 		a.Order(nil)
 	}
 	a.snapshot(0, 2)
-	a.limit(ledger.Limits{Horizon: 4, SweepFence: 5})
-	a.limit(ledger.Limits{Horizon: 3, SweepFence: 1})
+	a.limit(epoch.Limits{Horizon: 4, SweepFence: 5})
+	a.limit(epoch.Limits{Horizon: 3, SweepFence: 1})
 	a.prune()
 	a.Restart()
 	update := func(checked uint64) format.Status {
@@ -248,7 +249,7 @@ func TestAHeadThatWasOnlyShownOutlivesItsHeader(t *testing.T) {
 		s.Order(nil)
 	}
 	fixture.Must(0, s.Saver.Checkpoint(unpaced))
-	s.Limit(ledger.Limits{Horizon: s.Size()})
+	s.Limit(epoch.Limits{Horizon: s.Size()})
 	fixture.Must(0, s.Saver.Checkpoint(unpaced))
 	fixture.Must(s.Pruner.Prune(unpaced))
 	s.Restart()

@@ -6,6 +6,8 @@ import (
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A rebuild may have nothing better to start from.
@@ -16,7 +18,7 @@ func TestAPartialLedgerIsWholeOnceALogStartsFromIt(t *testing.T) {
 	a.makeManyFiles("missed")
 	fx.Must(0, a.Saver.Checkpoint(unpaced))
 	runs := 0
-	dying := giverFunc(func(w io.Writer, r *ledger.Request) error {
+	dying := giverFunc(func(w io.Writer, r *catchup.Request) error {
 		runs++
 		if runs > 5 {
 			return io.ErrUnexpectedEOF
@@ -27,7 +29,7 @@ func TestAPartialLedgerIsWholeOnceALogStartsFromIt(t *testing.T) {
 	head := l.History.Head(l.History.Tip().Size())
 	fx.Must(0, l.Close())
 	for index, wantPartial := range []bool{true, false} {
-		fx.Must(0, ledger.Renumber(away, uint64(index)))
+		fx.Must(0, store.Renumber(away, uint64(index)))
 		l := fx.Must(ledger.Open(away, &a.team.Genesis))
 		if l.History.Partial() != wantPartial || l.History.Durable() != uint64(index) || !l.History.Contains(head) {
 			t.Errorf("at entry %d it has %d epochs, and is partial: %v", l.History.Durable(), l.History.Tip().Size(), l.History.Partial())

@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A rottenDisk spoils every read that covers one byte of one file, and counts those.
@@ -71,8 +72,8 @@ func TestALedgerStopsLoadingAtItsFirstRottenBlock(t *testing.T) {
 	for _, kind := range []byte("lt") {
 		table := tables[slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return table.Smallest.UserKey[0] == kind })]
 		disk := &rottenDisk{FS: s.Options.FS, file: fmt.Sprint(table.FileNum, ".sst"), offset: int64(table.Size) * 5 / 6}
-		_, err := ledger.Open(ledger.Options{Dir: s.Options.Dir, FS: disk}, &team.Genesis)
-		if !errors.Is(err, ledger.ErrDamaged) {
+		_, err := ledger.Open(store.Options{Dir: s.Options.Dir, FS: disk}, &team.Genesis)
+		if !errors.Is(err, store.ErrDamaged) {
 			t.Fatalf("records %c: got %v", kind, err)
 		}
 		if reads := disk.reads.Load(); reads > 5 {
@@ -87,7 +88,7 @@ func TestALedgerThatIsKnownToBeDamagedGathersNoStatistics(t *testing.T) {
 	s.OrderOps(team.Client(0).SignCounted(fx.Update(team.Policy, fx.Write("f", 1))))
 	fx.Must(0, errors.Join(s.Saver.Checkpoint(nothing), s.Close()))
 	fx.Must(ledger.Open(s.Options, &team.Genesis)).Close() // moves the records into tables
-	o := ledger.Options{Dir: s.Options.Dir, FS: vfs.NewMem(), KnownDamaged: true}
+	o := store.Options{Dir: s.Options.Dir, FS: vfs.NewMem(), KnownDamaged: true}
 	fx.Must(vfs.Clone(s.Options.FS, o.FS, o.Dir, o.Dir))
 	damaged := fx.Must(ledger.Open(o, &team.Genesis))
 	defer damaged.Close()

@@ -8,7 +8,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // Snapshots of warm states come and go. In the end all of cold history is lost.
@@ -23,7 +24,7 @@ func TestSnapshotsAndSweepsOutlastAllOfColdHistory(t *testing.T) {
 		}
 		c.checkAnswers()
 		c.work(false)
-		c.limit(ledger.Limits{Horizon: c.Size()})
+		c.limit(epoch.Limits{Horizon: c.Size()})
 		c.sweep()
 		c.checkAnswers()
 
@@ -45,7 +46,7 @@ func TestSnapshotsOfColdStatesOutlastAllOfColdHistory(t *testing.T) {
 			c.snapshot(c.rand.Uint32N(uint32(min(len(c.History.Tip().State.Policy.Snapshots), 5))+1), 1+c.rand.Uint64N(c.Size()))
 		}
 		c.work(false)
-		c.limit(ledger.Limits{Horizon: c.Size()})
+		c.limit(epoch.Limits{Horizon: c.Size()})
 		c.sweep()
 		c.checkAnswers()
 
@@ -91,7 +92,7 @@ func TestLostHistoryDoesNotStopSweeps(t *testing.T) {
 	c.update(c.write("a"))
 	c.coolAll()
 	clear(c.blockStore.blocks)
-	if err := c.Lister.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); errors.Is(err, ledger.ErrLost) {
+	if err := c.Lister.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); errors.Is(err, store.ErrLost) {
 		openbug.Shown(t, "a sweep gives up: %v", err)
 	} else if err != nil {
 		t.Fatal(err)
@@ -114,7 +115,7 @@ func TestASweepSparesTheFilesThatOnlyLostHistoryNames(t *testing.T) {
 	})
 	maps.Copy(c.blockStore.blocks, pack)
 	for h := range c.files(kept) {
-		if !live[h] && !errors.Is(err, ledger.ErrLost) {
+		if !live[h] && !errors.Is(err, store.ErrLost) {
 			t.Fatalf("a sweep would have freed a version that is kept: %v", err)
 		}
 	}
@@ -155,7 +156,7 @@ func (c *cooler) loseUnsparedRuns() (size uint64, lost map[format.Hash][]byte) {
 		c.work(false)
 		c.cool(c.Size())
 	}
-	c.limit(ledger.Limits{Horizon: c.Size()})
+	c.limit(epoch.Limits{Horizon: c.Size()})
 	fx.Must(0, c.Saver.Checkpoint(unpaced))
 	lost = maps.Clone(c.blockStore.blocks)
 	clear(c.blockStore.blocks)

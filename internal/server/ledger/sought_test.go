@@ -5,14 +5,14 @@ import (
 	"testing"
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // The others have pruned what a new ledger still wants, since they have heard of a later horizon.
 func TestEpochsThatHaveExpiredElsewhereAreNotCalledLost(t *testing.T) {
-	for name, catchUp := range map[string]func(*aging, ledger.Limits) error{
-		"it is cut off":          func(*aging, ledger.Limits) error { return errors.New("no leader") },
-		"it hears of that later": func(a *aging, limits ledger.Limits) error { a.Limit(limits); return nil },
+	for name, catchUp := range map[string]func(*aging, epoch.Limits) error{
+		"it is cut off":          func(*aging, epoch.Limits) error { return errors.New("no leader") },
+		"it hears of that later": func(a *aging, limits epoch.Limits) error { a.Limit(limits); return nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := newAging(t)
@@ -20,7 +20,7 @@ func TestEpochsThatHaveExpiredElsewhereAreNotCalledLost(t *testing.T) {
 				a.save(fx.Update(a.client.Policy, a.write("file")), 0)
 				fx.Must(0, a.Saver.Checkpoint(unpaced))
 			}
-			limits := ledger.Limits{Horizon: a.Size()}
+			limits := epoch.Limits{Horizon: a.Size()}
 			other := a.Fork(a.Size())
 			defer other.Close()
 			a.goOnWith(fx.Must(a.History.Target()), a.Ledger)

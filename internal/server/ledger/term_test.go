@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 func TestASnapshotHasTheTermOfItsLastEntryUntilItIsRenumbered(t *testing.T) {
@@ -20,8 +21,8 @@ func TestASnapshotHasTheTermOfItsLastEntryUntilItIsRenumbered(t *testing.T) {
 
 	var snapshot bytes.Buffer
 	fx.Must(0, s.Store.Snapshot(&snapshot))
-	options := ledger.Options{Dir: "received", FS: vfs.NewMem()}
-	fx.Must(0, ledger.Receive(options, &snapshot))
+	options := store.Options{Dir: "received", FS: vfs.NewMem()}
+	fx.Must(0, store.Receive(options, &snapshot))
 	expectTerm := func(want uint64) {
 		t.Helper()
 		received := fx.Must(ledger.Open(options, &team.Genesis))
@@ -31,6 +32,6 @@ func TestASnapshotHasTheTermOfItsLastEntryUntilItIsRenumbered(t *testing.T) {
 		}
 	}
 	expectTerm(3)
-	fx.Must(0, ledger.Renumber(options, s.History.Durable()))
+	fx.Must(0, store.Renumber(options, s.History.Durable()))
 	expectTerm(0)
 }

@@ -9,6 +9,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A node that is upgraded applies its log again, and must make the epochs that it had shown.
@@ -22,13 +24,13 @@ func TestAnEarlierVersionsEntryThatCameTooEarlyIsStillVoid(t *testing.T) {
 	s.catchUp(s.writer)
 	update := fx.Update(s.writer.Policy, fx.Write("leased/f", 1))
 	s.writer.Aged = s.Size()
-	entry := ledger.Entry{Structure: s.writer.SignCounted(update).Structure, UnagedFrom: s.Size()}
+	entry := epoch.Entry{Structure: s.writer.SignCounted(update).Structure, UnagedFrom: s.Size()}
 	order := func(encoded []byte) []format.Counted {
-		var decoded ledger.Entry
+		var decoded epoch.Entry
 		if err := codec.Decode(encoded, &decoded); err != nil {
 			t.Fatal(err)
 		}
-		return s.Order([]ledger.Entry{decoded}).Counted
+		return s.Order([]epoch.Entry{decoded}).Counted
 	}
 
 	encoded := codec.Encode(&entry)
@@ -64,7 +66,7 @@ func TestAnOldHistoryWithARenamingIsNotTakenForDamage(t *testing.T) {
 	server.SetVersion(2)
 	server.Close()
 	_, err := ledger.Open(server.Options, &team.Genesis)
-	if err == nil || errors.Is(err, ledger.ErrDamaged) || !strings.Contains(err.Error(), "earlier version") {
+	if err == nil || errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), "earlier version") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -74,7 +76,7 @@ func TestALedgerOfVersion1IsRefusedInWords(t *testing.T) {
 	server.SetVersion(1)
 	server.Close()
 	_, err := ledger.Open(server.Options, &team.Genesis)
-	if err == nil || errors.Is(err, ledger.ErrDamaged) || !strings.Contains(err.Error(), "version 1 of the format") {
+	if err == nil || errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), "version 1 of the format") {
 		t.Errorf("got %v", err)
 	}
 }

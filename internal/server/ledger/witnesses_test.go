@@ -9,7 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
 )
 
 // saveBulk adds an epoch that is as heavy as one can be, and cheap to apply.
@@ -34,7 +34,7 @@ func TestSpotChecksOfABulkLoadNeedNoStateRebuilt(t *testing.T) {
 		t.Fatal("the first states are still in memory")
 	}
 
-	archive := ledger.Archive{Past: s.Ledger.Past, Pace: func() error { return errors.New("a state must be rebuilt") }}
+	archive := archive.Archive{Past: s.Ledger.Past, Pace: func() error { return errors.New("a state must be rebuilt") }}
 	head := s.Signed(s.Size())
 	for from := uint64(1); from < s.Size(); {
 		x, err := archive.Excerpt(from, s.Size(), s.Size())

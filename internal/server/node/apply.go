@@ -9,7 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
@@ -62,7 +62,7 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 
 // outrunsFlushes reports whether an epoch leaves the tree so little memory that the next must wait for a flush.
 // That is well before the frontend rations the rest, so it knows by then whether flushes work.
-func (r *replica) outrunsFlushes(e *ledger.Epoch) bool {
+func (r *replica) outrunsFlushes(e *epoch.Epoch) bool {
 	limit := r.node.config.TreeMemory
 	return limit > 0 && len(e.Counted) > 0 && e.Unflushed > 0 && e.TreeBytes > limit/4*3
 }
@@ -83,7 +83,7 @@ func (s *ledgerServices) announce(inBackground bool, tell func()) {
 
 // A logEntry is one of the log's, decoded.
 type logEntry struct {
-	items   []ledger.Item
+	items   []epoch.Item
 	markers []marker
 	notices []syncNotice
 	blocks  [][]byte // those inside the items, for all nodes
@@ -101,7 +101,7 @@ func decodeEntry(encoded [][]byte) (e logEntry) {
 		}
 	}
 	var (
-		items   = make([]ledger.Item, len(encoded))
+		items   = make([]epoch.Item, len(encoded))
 		isItem  = make([]bool, len(encoded))
 		taken   atomic.Int64
 		helpers sync.WaitGroup

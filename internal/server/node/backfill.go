@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 const (
@@ -89,7 +90,7 @@ func (r *replica) retireDamaged(l *ledger.Ledger) {
 
 // HistoryStats say what a node lacks of the history that is retained.
 type HistoryStats struct {
-	Lack ledger.Lack
+	Lack store.Lack
 	// Pruned is the size up to which the ledger has been rid of cold and expired history since it was opened.
 	Pruned uint64
 	// Lost says that every other node has been asked for that in vain.
@@ -142,7 +143,7 @@ func (n *Node) othersHaveHistory(ctx context.Context) bool {
 	own := n.replica.Load().current.Load().ledger.History.Lack()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	lacks := make(chan *ledger.Lack, format.MaxNodes)
+	lacks := make(chan *store.Lack, format.MaxNodes)
 	asked := 0
 	for _, other := range n.others() {
 		if other.State != format.NodeActive {

@@ -9,7 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/cold"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
 )
 
 const coldBlockTimeout = 30 * time.Second
@@ -22,7 +22,7 @@ func (r *replica) coldBlock(h format.Hash) ([]byte, error) {
 		defer context.AfterFunc(s.running, cancel)()
 	}
 	if leftOut := r.node.membership.leftOut(); len(leftOut) > 0 && r.node.blocks.IsLostWithout(ctx, h, leftOut) {
-		return nil, ledger.ErrLeftOut
+		return nil, archive.ErrLeftOut
 	}
 	block, err := r.node.blocks.Get(ctx, h)
 	switch {

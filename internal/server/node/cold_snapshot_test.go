@@ -19,6 +19,8 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // No earlier state can be read without the cold history that the cluster loses here.
@@ -43,9 +45,9 @@ func testABackupThatLacksTheFirstWarmStateKeepsTheWholeOne(t *testing.T) {
 // loseFirstWarmState takes its checkpoint from a stopped node's ledger, and records the epochs around it as wanted.
 func loseFirstWarmState(c *coldCluster, genesis *format.Genesis) {
 	dir := filepath.Join(c.data(0), "ledger")
-	l := fx.Must(ledger.Open(ledger.Options{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, genesis))
+	l := fx.Must(ledger.Open(store.Options{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, genesis))
 	end := l.History.Chain().End()
-	lost := codec.Encode(&ledger.Spans{{From: end - 1, To: l.History.Tip().Size()}})
+	lost := codec.Encode(&epoch.Spans{{From: end - 1, To: l.History.Tip().Size()}})
 	fx.Must(0, l.Close())
 	db := fx.Must(pebble.Open(dir, &pebble.Options{}))
 	fx.Must(0, db.DeleteRange([]byte("k"), binary.BigEndian.AppendUint64([]byte("k"), end+1), pebble.Sync))

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
+	"forkguard.dev/forkguard/internal/server/ledger/tree"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -57,7 +60,7 @@ func (n *Node) watch(ctx context.Context) {
 			mendDue = nil
 			mendPause = min(2*mendPause, maxMendPause)
 			if n.damaged.Load() {
-				err = n.mend(ctx, r, ledger.ErrDamaged)
+				err = n.mend(ctx, r, store.ErrDamaged)
 			}
 		case <-idleShelf:
 			n.shelf.close()
@@ -86,7 +89,7 @@ func (n *Node) watch(ctx context.Context) {
 // mend replaces r, whose ledger has shown damage. If no successor can be made, the node opens that ledger
 // again, which checks the present state against its hashes, and goes on with it for the time being.
 func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
-	if errors.Is(cause, ledger.ErrPages) {
+	if errors.Is(cause, tree.ErrPages) {
 		n.config.Logger.Error("opening the ledger again, to make the tree's pages anew", "error", cause)
 		return n.reopenOnceReadable(ctx, r)
 	}
@@ -133,16 +136,16 @@ func (n *Node) reopenOnceReadable(ctx context.Context, r *replica) error {
 
 // shelfFirst is for a ledger whose present state is whole. peersFirst is for one in which many
 // directories may be in a bad block, on each of which Pebble spends long.
-func (n *Node) shelfFirst(ctx context.Context) ledger.Fetch {
+func (n *Node) shelfFirst(ctx context.Context) catchup.Fetch {
 	return n.fetch(ctx, roomToCatchUp, n.shelfSources(), n.peerSources(ctx))
 }
 
-func (n *Node) peersFirst(ctx context.Context) ledger.Fetch {
+func (n *Node) peersFirst(ctx context.Context) catchup.Fetch {
 	return n.fetch(ctx, roomToCatchUp, n.peerSources(ctx), n.shelfSources())
 }
 
 // replaceDamaged reports whether the ledger, which is closed, has been replaced by a successor. If not, it is left in its place.
-func (n *Node) replaceDamaged(ctx context.Context, from func(context.Context) ledger.Fetch) (bool, error) {
+func (n *Node) replaceDamaged(ctx context.Context, from func(context.Context) catchup.Fetch) (bool, error) {
 	name, err := n.shelf.put(ledgerFolder, ownDamaged)
 	if err != nil {
 		return false, err
@@ -158,8 +161,8 @@ func (n *Node) replaceDamaged(ctx context.Context, from func(context.Context) le
 }
 
 // makeSuccessor reports whether there now is one in successorFolder.
-func (n *Node) makeSuccessor(ctx context.Context, target *ledger.Target, from ledger.Fetch) bool {
-	o := ledger.Options{Dir: n.path(successorFolder), Logger: n.config.Logger, Closing: ctx.Done(), TreeMemory: n.config.TreeCache}
+func (n *Node) makeSuccessor(ctx context.Context, target *store.Target, from catchup.Fetch) bool {
+	o := store.Options{Dir: n.path(successorFolder), Logger: n.config.Logger, Closing: ctx.Done(), TreeMemory: n.config.TreeCache}
 	err := os.RemoveAll(o.Dir)
 	if err == nil {
 		err = ledger.Succeed(o, &n.genesis, target, from)
@@ -188,10 +191,10 @@ func (n *Node) openDespiteReadErrors(open func() (*ledger.Ledger, error)) (*ledg
 	for try := 1; ; try++ {
 		l, err := open()
 		switch {
-		case !isUnreadable(err) || errors.Is(err, ledger.ErrDamaged) || len(n.others()) == 0:
+		case !isUnreadable(err) || errors.Is(err, store.ErrDamaged) || len(n.others()) == 0:
 			return l, err
 		case try == openTries:
-			return nil, fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
+			return nil, fmt.Errorf("%w: %w", store.ErrDamaged, err)
 		}
 		n.config.Logger.Warn("cannot read the ledger; trying again", "error", err)
 		time.Sleep(time.Second)
@@ -217,7 +220,7 @@ func (r *replica) setAsideUnopened(cause error) error {
 
 // strandedBehind returns the last checkpoint of a damaged ledger, if the node has none in its place and its log goes on from there.
 // That may be so of every node, and then none can lead.
-func (r *replica) strandedBehind() *ledger.Target {
+func (r *replica) strandedBehind() *store.Target {
 	index, base := r.Durable(), r.log.Load().Base()
 	hasLedger := index > 0 && index >= base
 	if hasLedger || r.catchingUp.Load() || r.Status().Ready {
@@ -230,7 +233,7 @@ func (r *replica) strandedBehind() *ledger.Target {
 }
 
 // resume replaces r if a successor at a target can be made, and is still needed by then.
-func (n *Node) resume(ctx context.Context, r *replica, target *ledger.Target) error {
+func (n *Node) resume(ctx context.Context, r *replica, target *store.Target) error {
 	defer os.RemoveAll(n.path(successorFolder))
 	if !n.makeSuccessor(ctx, target, n.peersFirst(ctx)) || r.strandedBehind() == nil {
 		return nil

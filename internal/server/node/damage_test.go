@@ -18,7 +18,7 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/backup"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 )
@@ -89,7 +89,7 @@ func damageEveryLedger(ctx context.Context, t *testing.T) (*inproc.Cluster, *for
 		c.Stop(n)
 	}
 
-	fx.Must(0, ledger.Renumber(ledger.Options{Dir: data(0, "ledger")}, raftlog.SeedIndex))
+	fx.Must(0, store.Renumber(store.Options{Dir: data(0, "ledger")}, raftlog.SeedIndex))
 	tables := tablesOfRemovals(data(0, "ledger"))
 	if len(tables) < 2 {
 		t.Fatalf("the removals are in the tables %v", tables)

@@ -17,6 +17,8 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // -hour shows that a protected read does not grow with others' traffic: it received 6.4 KB after 1.4 million
@@ -74,7 +76,7 @@ func testAProtectedReadSkipsOtherTraffic(t *testing.T) {
 func (size traffic) pass(c *inproc.Cluster) {
 	var genesis format.Genesis
 	fx.Must(0, codec.Decode(c.Genesis, &genesis))
-	l := fx.Must(ledger.Open(ledger.Options{Dir: filepath.Join(c.NodeDir(0), "data", "ledger")}, &genesis))
+	l := fx.Must(ledger.Open(store.Options{Dir: filepath.Join(c.NodeDir(0), "data", "ledger")}, &genesis))
 	defer l.Close()
 	policy, index := l.History.Tip().State.Policy, l.History.Durable()
 	first := len(policy.Devices) - size.users
@@ -85,7 +87,7 @@ func (size traffic) pass(c *inproc.Cluster) {
 	// The first user of the crowd signs for itself later.
 	last, counters := make([]format.Hash, size.users), make([]uint32, size.users)
 	for number, made := 1, 0; number <= size.epochs; number++ {
-		item := ledger.Item{Tickets: format.BlockHash(binary.AppendVarint(nil, int64(number)))}
+		item := epoch.Item{Tickets: format.BlockHash(binary.AppendVarint(nil, int64(number)))}
 		for ; made < size.updates*number/size.epochs; made++ {
 			user, file := 1+rand.N(size.users-1), rand.N(size.files)
 			dir := fmt.Sprint(file / 300)
@@ -94,9 +96,9 @@ func (size traffic) pass(c *inproc.Cluster) {
 			s := fx.Update(policy, fx.Do(format.EnsureDir, dir), write)
 			counters[user]++
 			s.Device, s.Counter, s.Prev, s.Update.Time = format.DeviceID(first+user), counters[user], last[user], time.Now().UnixNano()
-			last[user], item.Entries = s.Hash(), append(item.Entries, ledger.Entry{Structure: s})
+			last[user], item.Entries = s.Hash(), append(item.Entries, epoch.Entry{Structure: s})
 		}
-		if e := l.Writer.Apply(index, []ledger.Item{item})[0]; len(e.Counted) != len(item.Entries) || e.Counted[0].Result.Status != format.OK {
+		if e := l.Writer.Apply(index, []epoch.Item{item})[0]; len(e.Counted) != len(item.Entries) || e.Counted[0].Result.Status != format.OK {
 			panic("an update failed")
 		}
 		if number%5000 == 0 {

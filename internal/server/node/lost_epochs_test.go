@@ -20,7 +20,7 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/backup"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 )
@@ -33,7 +33,7 @@ func loseOldestEpochs(ctx context.Context, t *testing.T, c *inproc.Cluster, gene
 	for n := range 3 {
 		c.Stop(n)
 	}
-	fx.Must(0, ledger.Renumber(ledger.Options{Dir: data(0, "ledger")}, raftlog.SeedIndex))
+	fx.Must(0, store.Renumber(store.Options{Dir: data(0, "ledger")}, raftlog.SeedIndex))
 	table := filepath.Join(data(0, "ledger"), oldestTableOfEpochs(data(0, "ledger")))
 	content := fx.Must(os.ReadFile(table))
 	content[5] ^= 1

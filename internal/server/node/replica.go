@@ -19,6 +19,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/gc"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 )
 
@@ -114,7 +115,7 @@ func (n *Node) openReplica() (*replica, error) {
 func (r *replica) openLedger() error {
 	n := r.node
 	open := func() (*ledger.Ledger, error) {
-		o := ledger.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true, Blocks: r.coldBlock}
+		o := store.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true, Blocks: r.coldBlock}
 		o.TreeMemory = n.config.TreeCache
 		o.HasRoomForSpares = n.hasRoomForSpares
 		o.OnDiskFull = r.noteDiskFull
@@ -122,7 +123,7 @@ func (r *replica) openLedger() error {
 		return ledger.Open(o, &n.genesis)
 	}
 	l, err := n.openDespiteReadErrors(open)
-	if errors.Is(err, ledger.ErrDamaged) {
+	if errors.Is(err, store.ErrDamaged) {
 		if err = r.setAsideUnopened(err); err == nil {
 			l, err = open()
 		}

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/rebuild"
 	"forkguard.dev/forkguard/internal/sys/durable"
@@ -94,14 +94,14 @@ func (n *Node) followOrder(sealed []byte) error {
 }
 
 func (n *Node) reseedLedger(fate rebuild.Fate) error {
-	options := ledger.Options{Dir: n.path("ledger"), Logger: n.config.Logger}
+	options := store.Options{Dir: n.path("ledger"), Logger: n.config.Logger}
 	switch {
 	case fate == rebuild.SetAside:
 		return n.setDataAside("ledger")
 	case fate == rebuild.Kept:
-		return ledger.Renumber(options, raftlog.SeedIndex)
+		return store.Renumber(options, raftlog.SeedIndex)
 	case n.has("ledger"):
-		return ledger.Renumber(options, 0)
+		return store.Renumber(options, 0)
 	}
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -27,7 +29,7 @@ const (
 type shelf struct {
 	dir    string
 	logger *slog.Logger
-	blocks ledger.BlockFunc
+	blocks store.BlockFunc
 
 	inUse sync.RWMutex // held, shared, to read any, and alone to close or to move them
 	mu    sync.Mutex
@@ -63,7 +65,7 @@ func (s *shelf) get(name string) (_ *ledger.Remains, err error) {
 	if remains := s.open[name]; remains != nil {
 		return remains, nil
 	}
-	remains, err := ledger.OpenRemains(ledger.Options{Dir: filepath.Join(s.dir, name), Logger: s.logger, Blocks: s.blocks})
+	remains, err := ledger.OpenRemains(store.Options{Dir: filepath.Join(s.dir, name), Logger: s.logger, Blocks: s.blocks})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnopened, err)
 	}
@@ -77,12 +79,12 @@ func (s *shelf) get(name string) (_ *ledger.Remains, err error) {
 var errUnopened = errors.New("it does not open")
 
 // givers returns one for each ledger. One that does not open has nothing to give.
-func (s *shelf) givers() (givers []ledger.GiveFunc) {
+func (s *shelf) givers() (givers []catchup.GiveFunc) {
 	for _, name := range s.names(ownDamaged, unused) {
-		givers = append(givers, func(w io.Writer, r *ledger.Request) error {
+		givers = append(givers, func(w io.Writer, r *catchup.Request) error {
 			err := s.with(name, func(remains *ledger.Remains) error { return remains.Give(w, r) })
 			if errors.Is(err, errUnopened) {
-				return ledger.GiveNothing(w)
+				return catchup.GiveNothing(w)
 			}
 			return err
 		})
@@ -91,7 +93,7 @@ func (s *shelf) givers() (givers []ledger.GiveFunc) {
 }
 
 // target returns the last checkpoint of one.
-func (s *shelf) target(name string) (t *ledger.Target, err error) {
+func (s *shelf) target(name string) (t *store.Target, err error) {
 	err = s.with(name, func(remains *ledger.Remains) error {
 		t, err = remains.Target()
 		return err
@@ -100,7 +102,7 @@ func (s *shelf) target(name string) (t *ledger.Target, err error) {
 }
 
 // newestOwn returns the last checkpoint that can be read in the node's own damaged ledgers, or nil.
-func (s *shelf) newestOwn() (newest *ledger.Target) {
+func (s *shelf) newestOwn() (newest *store.Target) {
 	for _, name := range s.names(ownDamaged) {
 		if t, err := s.target(name); err == nil && (newest == nil || t.Index() > newest.Index()) {
 			newest = t

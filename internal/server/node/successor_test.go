@@ -20,7 +20,8 @@ import (
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // A pair is a cluster of two nodes that keep next to nothing of their logs.
@@ -193,7 +194,7 @@ func testALedgerOfAnotherHistoryIsSetAsideForTheLeaders(t *testing.T) {
 	p.waitFor("node 1 is ready", func() bool { return p.nodes[1].Stats().Ready() })
 	p.stop(1)
 	fx.Must(0, errors.Join(os.RemoveAll(p.path(1, ledgerFolder)), os.Rename(p.path(0, "foreign"), p.path(1, ledgerFolder))))
-	fx.Must(0, ledger.Renumber(ledger.Options{Dir: p.path(1, ledgerFolder)}, 0))
+	fx.Must(0, store.Renumber(store.Options{Dir: p.path(1, ledgerFolder)}, 0))
 	head := p.head(0)
 	p.start(1)
 	p.waitFor("node 1 has the leader's history", func() bool { return p.nodes[1].Stats().Ready() && p.holds(1, head) })
@@ -408,7 +409,7 @@ func testADamagedLedgerStaysInUseIfNoSuccessorCanBeMade(t *testing.T) {
 	saved := p.save("/file")
 	n, r := p.nodes[0], p.replica(0)
 	r.close()
-	mended, err := n.replaceDamaged(p.ctx, func(context.Context) ledger.Fetch { return ledger.Fetch{} })
+	mended, err := n.replaceDamaged(p.ctx, func(context.Context) catchup.Fetch { return catchup.Fetch{} })
 	if err != nil || mended || len(n.shelf.names(ownDamaged, successorFolder)) > 0 {
 		t.Fatalf("it was replaced: %v, and left %v: %v", mended, n.shelf.names(ownDamaged, successorFolder), err)
 	}

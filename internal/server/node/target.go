@@ -7,6 +7,8 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // What the log calls a snapshot is only a ledger.Target. The log sees to it that this is the leader's.
@@ -20,7 +22,7 @@ const (
 
 // Snapshot writes the last checkpoint's target.
 func (r *replica) Snapshot(w io.Writer) error {
-	var target *ledger.Target
+	var target *store.Target
 	err := r.withLedger(func(l *ledger.Ledger) (err error) {
 		target, err = l.History.Target()
 		return err
@@ -33,7 +35,7 @@ func (r *replica) Snapshot(w io.Writer) error {
 
 // Restore catches up with a target. What it has fetched stays if it fails, or if the log has moved on meanwhile.
 func (r *replica) Restore(snapshot io.Reader) error {
-	var target ledger.Target
+	var target store.Target
 	encoded, err := io.ReadAll(io.LimitReader(snapshot, maxTargetBytes))
 	if err == nil {
 		err = codec.Decode(encoded, &target)
@@ -52,7 +54,7 @@ func (r *replica) Restore(snapshot io.Reader) error {
 	r.exclusively(old.stop)
 	leapt, err := old.ledger.Taker.CatchUp(&target, n.fetch(r.open, roomToCatchUp, n.peerSources(r.open), n.shelfSources()))
 	r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC))
-	if failure := r.serveAgain(old, leapt, errors.Is(err, ledger.ErrOtherHistory)); failure != nil {
+	if failure := r.serveAgain(old, leapt, errors.Is(err, catchup.ErrOtherHistory)); failure != nil {
 		n.fail(failure)
 		return failure
 	}

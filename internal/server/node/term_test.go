@@ -10,6 +10,7 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 func TestANodesLedgerRecordsTheTermOfItsLastEntry(t *testing.T) {
@@ -26,7 +27,7 @@ func testANodesLedgerRecordsTheTermOfItsLastEntry(t *testing.T) {
 
 	var genesis format.Genesis
 	fx.Must(0, codec.Decode(c.Genesis, &genesis))
-	l := fx.Must(ledger.Open(ledger.Options{Dir: filepath.Join(c.NodeDir(0), "data", "ledger")}, &genesis))
+	l := fx.Must(ledger.Open(store.Options{Dir: filepath.Join(c.NodeDir(0), "data", "ledger")}, &genesis))
 	defer l.Close()
 	if term := l.History.Term(); term < max(first, 1) {
 		t.Errorf("the ledger has term %d, though the file was saved in term %d or later", term, first)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 func TestASaveWaitsForANodeOfEachOfTwoZones(t *testing.T) {
@@ -33,7 +33,7 @@ func TestASaveWaitsForANodeOfEachOfTwoZones(t *testing.T) {
 				nodes: func() []format.Node { return nodes }, leftOut: func() []format.NodeID { return c.leftOut },
 				propose: func([]byte) error { return nil }, synced: map[format.NodeID]uint64{}, changed: make(chan struct{}),
 			}
-			z.applying(saved, &logEntry{items: make([]ledger.Item, 1)})
+			z.applying(saved, &logEntry{items: make([]epoch.Item, 1)})
 			if c.change != nil {
 				c.change(nodes)
 			}

@@ -17,7 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 )
 
@@ -61,7 +61,7 @@ func testLedgersThatDoNotOpenAreMadeWholeFromEachOther(t *testing.T) {
 		c.Stop(n)
 	}
 
-	fx.Must(0, ledger.Renumber(ledger.Options{Dir: data(0, "ledger")}, raftlog.SeedIndex))
+	fx.Must(0, store.Renumber(store.Options{Dir: data(0, "ledger")}, raftlog.SeedIndex))
 	table := onlyTableOfLayers(t, data(0, "ledger"))
 	fx.Must(0, os.RemoveAll(data(1, "ledger")))
 	fx.Must(0, os.CopyFS(data(1, "ledger"), os.DirFS(data(0, "ledger"))))

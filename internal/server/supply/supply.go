@@ -13,7 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
 )
 
 // Service is for nodes' keys. It is sent a call, and streams one byte and then the ledger's answer.
@@ -29,7 +29,7 @@ const (
 // A call is a request to one of a node's ledgers. The one in use comes first, and then those that it has set aside.
 type call struct {
 	ledger  uint32
-	request *ledger.Request
+	request *catchup.Request
 }
 
 func (c *call) Code(coder *codec.Coder) {
@@ -38,11 +38,11 @@ func (c *call) Code(coder *codec.Coder) {
 }
 
 // Serve answers the call on a connection. It ends soon after ctx does.
-func Serve(ctx context.Context, conn *wire.Conn, ledgers []ledger.GiveFunc) error {
+func Serve(ctx context.Context, conn *wire.Conn, ledgers []catchup.GiveFunc) error {
 	stream := wire.NewStream(conn, stallTimeout)
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
-	c := call{request: new(ledger.Request)}
+	c := call{request: new(catchup.Request)}
 	_, body, err := conn.Recv()
 	if err == nil {
 		err = codec.Decode(body, &c)
@@ -70,8 +70,8 @@ type Client struct {
 }
 
 // Source returns a node as a source, for as long as ctx lasts.
-func (c *Client) Source(ctx context.Context, node format.Node) ledger.Source {
-	return func(r *ledger.Request, read func(io.Reader) bool) error {
+func (c *Client) Source(ctx context.Context, node format.Node) catchup.Source {
+	return func(r *catchup.Request, read func(io.Reader) bool) error {
 		for next := (call{request: r}); ; next.ledger++ {
 			goOn, err := c.ask(ctx, node, &next, read)
 			if err != nil {

@@ -11,7 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/catchup"
 	"forkguard.dev/forkguard/internal/server/supply"
 )
 
@@ -23,7 +23,7 @@ func TestANodeIsReachedThoughEveryHandshakeIsSlow(t *testing.T) {
 	listener := fx.Must(loopback.Listen())
 	defer listener.Close()
 	go wire.NewEndpoint(team.Node, nil).Serve(t.Context(), listener, []wire.Service{supply.Service}, func(conn *wire.Conn) {
-		supply.Serve(t.Context(), conn, []ledger.GiveFunc{server.Giver.Give})
+		supply.Serve(t.Context(), conn, []catchup.GiveFunc{server.Giver.Give})
 	})
 	client := &supply.Client{Endpoint: wire.NewEndpoint(team.Node, func(ctx context.Context, addr string) (net.Conn, error) {
 		select {

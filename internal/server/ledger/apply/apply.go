@@ -1,0 +1,262 @@
+package apply
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/layers"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
+	"forkguard.dev/forkguard/internal/server/ledger/tip"
+	"forkguard.dev/forkguard/internal/server/ledger/tree"
+)
+
+// A Writer is all that changes a ledger's tip. Only one goroutine may apply.
+type Writer struct {
+	db      *store.DB
+	history *tip.History
+	tree    *tree.Tree
+
+	applying sync.Mutex // held for the whole of an entry, so that a checkpoint finds the owners at its tip
+	owners   pinOwners
+}
+
+// NewWriter returns one that adds to a history, and keeps the states in a tree.
+func NewWriter(db *store.DB, history *tip.History, tree *tree.Tree) *Writer {
+	return &Writer{db: db, history: history, tree: tree}
+}
+
+// Apply makes epochs of one entry of the log, and returns them. Structures
+// that have no place are left out: most are ones that were proposed twice.
+// A ledger that has Halted, even in the course of this entry, makes none.
+func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
+	wr.applying.Lock()
+	defer wr.applying.Unlock()
+	if wr.tree.Halted() {
+		return nil
+	}
+	var (
+		made    []*epoch.Epoch
+		pinning = wr.history.Tip().Header.Pinning || slices.ContainsFunc(items, func(it epoch.Item) bool { return !it.BeforePins })
+		b       = wr.begin(wr.history.Tip(), nil, pinning)
+		began   = time.Now()
+		used    usage
+	)
+	limits, ages := wr.history.LimitsAndAges()
+	beginNext := func() {
+		made = append(made, b.end(nil, 0))
+		b = wr.begin(made[len(made)-1], made, pinning)
+	}
+	b.prepare(items)
+	for i := range items {
+		ages.Cast(items[i].Age, b.apply.Policy)
+		if limits.Raise(items[i].Limits) {
+			_, ages.HorizonDate = ages.Agreed(b.apply.Policy)
+		}
+		limits.Cool(&items[i], b.apply.Policy)
+		for j := range items[i].Entries {
+			entry := &items[i].Entries[j]
+			if used.exhausted(b.apply.Policy, &entry.Structure) {
+				continue
+			}
+			if b.fullFor(&entry.Structure) {
+				beginNext()
+			}
+			cost := b.add(entry, entry.Void || limits.Voids(entry, b.apply.Policy) || entry.LacksGrants(b.apply.Policy))
+			used.add(b.apply.Policy, entry.Structure.Principal(), cost)
+		}
+		for j := range items[i].Releases {
+			if b.cost > epochCost {
+				beginNext()
+			}
+			b.release(&items[i].Releases[j])
+		}
+	}
+	made = append(made, b.end(items, limits.Horizon))
+	if wr.tree.Halted() {
+		return nil
+	}
+	made[len(made)-1].Took = time.Since(began)
+
+	for _, e := range made {
+		e.TreeBytes, e.Unflushed = wr.tree.Bytes(), wr.tree.UnflushedBytes()
+	}
+	oldest := wr.history.PublishEntry(index, made, limits, ages)
+	for _, e := range made {
+		if len(e.Counted) > 0 {
+			wr.tree.Tries.Reclaim(oldest)
+		}
+	}
+	return made
+}
+
+// Skip passes an entry of the log that makes no epoch, so that the log can drop it.
+func (wr *Writer) Skip(index uint64) {
+	if !wr.tree.Halted() {
+		wr.history.SkipEntry(index)
+	}
+}
+
+// BetweenEntries calls do while nothing is being applied, with the owners of the pins at the tip.
+func (wr *Writer) BetweenEntries(do func(owners epoch.PinTable)) {
+	wr.applying.Lock()
+	defer wr.applying.Unlock()
+	do(wr.owners.snapshot())
+}
+
+// epochBuilder is an epoch in the making.
+type epochBuilder struct {
+	*epoch.Epoch
+	history *tip.History
+	tree    *tree.Tree
+	owners  *pinOwners
+	before  *epoch.Epoch
+	pinning bool // the form of its header
+	walk    merkle.Walk
+	apply   *state.EpochBuilder
+	cost    int // of its structures
+	stray   int // about how many bytes the walk has seen for structures that were left out
+}
+
+// begin starts the epoch after before. unpublished are those up to it that the
+// ledger does not hold yet.
+func (wr *Writer) begin(before *epoch.Epoch, unpublished []*epoch.Epoch, pinning bool) *epochBuilder {
+	b := &epochBuilder{Epoch: new(epoch.Epoch), history: wr.history, tree: wr.tree, owners: &wr.owners, before: before, pinning: pinning}
+	b.walk.Record()
+	b.apply = before.State.Begin(&b.walk, &before.Header, func() format.Head {
+		line := wr.history.Frontier(before.Size() - uint64(len(unpublished)))
+		for _, e := range unpublished {
+			line.Append(&e.Header)
+		}
+		return line.Head()
+	})
+	return b
+}
+
+// prepare makes room for the items, and brings into the cache what their first
+// changes will look at.
+func (b *epochBuilder) prepare(items []epoch.Item) {
+	var room [128]format.Path
+	paths, count, most := room[:0], 0, len(room)
+	if b.tree.PageStats().Bytes > 0 { // any of them may need the disk
+		most = epochWeight
+	}
+	for i := range items {
+		count += len(items[i].Entries)
+		for j := range items[i].Entries {
+			changes := items[i].Entries[j].Structure.Update.Changes
+			for k := 0; k < len(changes) && len(paths) < most; k++ {
+				paths = append(paths, changes[k].Path)
+			}
+		}
+	}
+	count = min(count, epochWeight)
+	b.Counted = slices.Grow(b.Counted, count)
+	b.Costs = slices.Grow(b.Costs, count)
+	b.Bytes = slices.Grow(b.Bytes, count)
+	if len(paths) > 1 {
+		b.before.Version.Warm(layers.FilesRoot, paths)
+	}
+}
+
+// fullFor reports whether a structure must begin another epoch.
+func (b *epochBuilder) fullFor(s *format.Structure) bool {
+	return b.cost > epochCost || b.Weight > 0 && b.Weight+epoch.Weight(s) > epochWeight
+}
+
+// add applies an entry, if it has a place, and returns what it cost.
+func (b *epochBuilder) add(entry *epoch.Entry, void bool) (cost int) {
+	s := &entry.Structure
+	before := b.walk.Cost()
+	recorded := b.walk.Recorded()
+	b.apply.UnagedFrom = entry.UnagedFrom
+	result, err := b.apply.Apply(s, entry.StructureHash(), void)
+	if err == state.ErrTooEarly && entry.VoidsEarly {
+		result, err = b.apply.Apply(s, s.Hash(), true)
+	}
+	cost = b.walk.Cost() - before + state.StructureSize(s)
+	if err != nil {
+		b.stray += b.walk.Recorded() - recorded
+		return cost
+	}
+	if result.Status == format.Void {
+		s = new(s.Redact()) // all that anyone is ever shown of it comes from b.Counted
+	}
+	b.Counted = append(b.Counted, format.Counted{Structure: *s, Result: result})
+	b.Costs = append(b.Costs, cost)
+	b.Bytes = append(b.Bytes, b.walk.Recorded()-recorded+state.StructureSize(s))
+	b.cost += cost
+	b.Weight += max(epoch.Weight(s), cost/epoch.CostPerWeight)
+	if s.Op == format.OpAmend && result.Status == format.OK {
+		b.keepGrants(entry.Grants)
+	}
+	return cost
+}
+
+// keepGrants takes the grants of an amendment that has applied. One of a key that does
+// not exist yet is dropped, or it would take the place of the true one.
+func (b *epochBuilder) keepGrants(grants []format.Grant) {
+	p := b.apply.Policy
+	for _, g := range grants {
+		if int(g.Key) < len(p.Keys) && int(g.Device) < len(p.Devices) {
+			b.Grants = append(b.Grants, g)
+		}
+	}
+}
+
+// end finishes the epoch. Only the last one of an entry is given its items, and so has tickets.
+func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
+	defer b.walk.Release()
+	e, history, before := b.Epoch, b.history, b.before.View()
+	version := before.Version
+	awaitEnding := b.prepareEnding(items, horizon)
+	if len(e.Counted) > 0 && !b.tree.Halted() {
+		if history.Witnesses.Wants(e) && b.stray <= tip.MaxStrayBytes {
+			history.Witnesses.Add(before.Header.Number+1, before.Witness(&b.walk))
+		}
+		version = b.tree.Tries.Commit(&b.walk, [2]*merkle.Node{b.apply.Files, b.apply.Registry})
+	}
+	ending := awaitEnding()
+	if b.pinning {
+		e.Header, e.List = b.apply.End(ending)
+	} else {
+		e.Header, e.List = b.apply.EndAs(&format.Header{Tickets: e.Tickets.Root()}, &e.Pins)
+	}
+	e.Pins = b.apply.PinChanges
+	e.State, e.Raised = new(b.apply.State), b.apply.Raised
+	e.Amendments = b.apply.Amendments
+	e.SetVersion(version)
+	if len(e.Counted)+len(e.Pins.Releases) > 0 {
+		e.Replay = sync.OnceValues(func() (*proof.Epoch, error) { return history.ReplayOf(before, e) })
+	}
+	return e
+}
+
+// An entry of the log that is heavier than this becomes several epochs.
+const epochWeight = format.MaxChanges
+
+// Prefetch reads from disk what admitting a structure will look at, so that nobody does that under a lock.
+// It does not wait for what only applying it will need.
+func (wr *Writer) Prefetch(s *format.Structure) {
+	if wr.tree.PageStats().Bytes == 0 {
+		return
+	}
+	tip := wr.history.Tip()
+	paths := make([]format.Path, len(s.Update.Changes))
+	for i := range paths {
+		paths[i] = s.Update.Changes[i].Path
+	}
+	tip.Version.Warm(layers.FilesRoot, paths)
+	tip.Device(s.Device)
+	if tip.Header.Holders > 0 {
+		tip.BlockingHolds(s)
+	}
+	if s.Renewal != nil {
+		tip.Releases(s)
+	}
+}

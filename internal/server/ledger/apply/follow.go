@@ -1,0 +1,52 @@
+package apply
+
+import (
+	"fmt"
+
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
+)
+
+// Follow makes the next epoch of another ledger this one's tip.
+func (wr *Writer) Follow(e *epoch.Epoch) error {
+	if err := wr.ApplyAgain(wr.history.Tip(), e); err != nil {
+		return wr.db.Fail(err)
+	}
+	e.TreeBytes, e.Unflushed = wr.tree.Bytes(), wr.tree.UnflushedBytes()
+	wr.tree.Tries.Reclaim(wr.history.PublishFollowed(e))
+	return nil
+}
+
+// ApplyAgain is step for a state in the ledger's tries. It completes e, which follows before.
+// After an error the tries are of no more use.
+func (wr *Writer) ApplyAgain(before, e *epoch.Epoch) error {
+	w := new(merkle.Walk)
+	w.Record()
+	defer w.Release()
+	apply, work := wr.history.Reapply(before.View(), w, e)
+	if err := w.Err(); err != nil {
+		return err
+	}
+	version := before.Version
+	if len(e.Counted) > 0 {
+		version = wr.tree.Tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry})
+	}
+	if header, _ := apply.EndAs(&e.Header, &e.Pins); header != e.Header {
+		return fmt.Errorf("epoch %d does not lead to its header", e.Header.Number)
+	}
+	e.State = new(state.State)
+	*e.State = apply.State
+	e.Raised = apply.Raised
+	e.Amendments = apply.Amendments
+	e.Weight = work
+	e.SetVersion(version)
+	return nil
+}
+
+// Adopt takes a target's place in the log, once the tip is at its head.
+func (wr *Writer) Adopt(t *store.Target) {
+	wr.owners.restore(t.Owners)
+	wr.history.TakePlace(t)
+}

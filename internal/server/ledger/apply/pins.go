@@ -1,0 +1,158 @@
+package apply
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+)
+
+// A ticket pins the head that ends with its epoch, for its device, until that device has signed a view
+// at least as large. Nothing else ends a pin. A job's ticket pins nothing.
+// The history shows only which heads are pinned. For whom is
+// known from the log's items, so it is replicated like the limits, and travels in every Target.
+//
+// A head is dropped only when its last known owner has passed it. So one whose owners are lost stays for ever,
+// which costs 36 bytes. Dropping it would raise a false alarm.
+
+const (
+	// MaxLag is how far a base may be behind its epoch. A reply has a summary of each epoch between the two.
+	MaxLag = 512
+	// releaseCost is more than a release adds to a replay, with the proof of its view.
+	releaseCost = 1 << 10
+)
+
+// pinOwners is the table at the tip. It is safe for concurrent use.
+type pinOwners struct {
+	mu sync.Mutex
+	epoch.PinTable
+	counts map[uint64]int // of the owners, by size
+}
+
+func (o *pinOwners) snapshot() epoch.PinTable {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return epoch.PinTable{Size: o.Size, ByDevice: maps.Clone(o.ByDevice)}
+}
+
+func (o *pinOwners) restore(t epoch.PinTable) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.PinTable = epoch.PinTable{Size: t.Size, ByDevice: make(map[format.DeviceID][]uint64, len(t.ByDevice))}
+	o.counts = map[uint64]int{}
+	for device, sizes := range t.ByDevice {
+		o.ByDevice[device] = slices.Clone(sizes)
+		for _, size := range sizes {
+			o.counts[size]++
+		}
+	}
+}
+
+// advance takes the table through the epoch after before, which has tickets of some devices.
+// It says whether that epoch lists the head before it, and which heads it drops.
+func (o *pinOwners) advance(before *epoch.Epoch, epoch *state.EpochBuilder, ticketed []format.DeviceID) (adds bool, drops []uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, device := range epoch.Advanced {
+		drops = o.pass(device, epoch.Tally.Seen.At(device), drops)
+	}
+	drops = slices.DeleteFunc(drops, func(size uint64) bool {
+		_, isListed := before.State.Tally.Pins.Root(size)
+		return !isListed
+	})
+	slices.Sort(drops)
+	// A cluster can be rebuilt from a ledger that had followed epochs without their items.
+	ownersAreLost := o.Size != before.Size() && before.Header.Pinning
+	adds = o.counts[before.Size()] > 0 || ownersAreLost
+
+	o.Size = before.Size() + 1
+	owners := 0
+	for _, device := range ticketed {
+		if sizes := o.ByDevice[device]; !device.IsJob() && (len(sizes) == 0 || sizes[len(sizes)-1] < o.Size) {
+			o.ByDevice[device] = append(sizes, o.Size)
+			owners++
+		}
+	}
+	if owners > 0 {
+		o.counts[o.Size] += owners
+	}
+	return adds, drops
+}
+
+// pass ends a device's pins up to a size, and appends the sizes that then have no owner.
+func (o *pinOwners) pass(device format.DeviceID, seen uint64, unowned []uint64) []uint64 {
+	sizes := o.ByDevice[device]
+	for ; len(sizes) > 0 && sizes[0] <= seen; sizes = sizes[1:] {
+		o.counts[sizes[0]]--
+		if o.counts[sizes[0]] == 0 {
+			delete(o.counts, sizes[0])
+			unowned = append(unowned, sizes[0])
+		}
+	}
+	if len(sizes) == 0 {
+		delete(o.ByDevice, device)
+	} else {
+		o.ByDevice[device] = sizes
+	}
+	return unowned
+}
+
+// PinsOf returns the sizes that are pinned for a device, rising. The caller must not change them.
+func (wr *Writer) PinsOf(device format.DeviceID) []uint64 {
+	wr.owners.mu.Lock()
+	defer wr.owners.mu.Unlock()
+	return slices.Clip(wr.owners.ByDevice[device])
+}
+
+// release applies one, unless it says nothing new or has no place.
+func (b *epochBuilder) release(r *format.Release) {
+	if r.View.Size > b.apply.Tally.Seen.At(r.Device) && b.apply.Release(r) == nil {
+		b.cost += releaseCost
+	}
+}
+
+// An epoch of this many structures takes long enough over its tree for another goroutine to see to the rest.
+const parallelEndFrom = 32
+
+// prepareEnding begins that part of an epoch's end which does not touch the tree, and returns what waits for it.
+func (b *epochBuilder) prepareEnding(items []epoch.Item, horizon uint64) func() state.Ending {
+	prepare := sync.OnceValue(func() (ending state.Ending) {
+		ending.Base = b.takeTickets(items, horizon)
+		ending.Tickets = b.Tickets.Root()
+		if b.pinning {
+			ending.Adds, ending.Drops = b.owners.advance(b.before, b.apply, b.Pinned)
+			b.apply.Vector.Hash() // the pages keep their hashes
+			b.apply.Tally.Seen.Hash()
+		}
+		return ending
+	})
+	if len(b.Counted) >= parallelEndFrom {
+		go prepare()
+	}
+	return prepare
+}
+
+// takeTickets notes what the items say of their tickets, and returns the epoch's base.
+// That never stays before the horizon, where no node would have its state.
+func (b *epochBuilder) takeTickets(items []epoch.Item, horizon uint64) (base uint64) {
+	base = b.before.Header.Base()
+	roots := make([]format.Hash, len(items))
+	for i := range items {
+		item := &items[i]
+		roots[i] = item.Tickets
+		base = max(base, item.Base)
+		b.Pinned = append(b.Pinned, item.Pinned...)
+		b.Vouches = append(b.Vouches, item.Vouches...)
+		if len(item.Entries) > 0 || item.Late {
+			b.Proposers = append(b.Proposers, item.Node)
+		}
+	}
+	b.Tickets = format.NewMerkleList(roots)
+	if base < horizon || base+MaxLag <= b.before.Size() {
+		return epoch.OwnBase
+	}
+	return base
+}

@@ -1,0 +1,117 @@
+package epoch
+
+import (
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// An Item is what a node proposes for the log.
+type Item struct {
+	Tickets format.Hash // the root of a list of them, which also names the item
+	Entries []Entry
+	Limits  *Limits
+	Age     *AgeVote
+	Node    format.NodeID // where its entries' answers are awaited; only a hint
+
+	Pinned   []format.DeviceID // those whose tickets are in the list
+	Releases []format.Release  // whose signatures and views the proposer has checked
+	// Base is a size to which the base rises, or OwnBase. Vouches, if any, let every node serve it.
+	Base    uint64
+	Vouches []format.Vouch
+	Late    bool // a read waits for this epoch to be vouched for; only a hint
+
+	Cooling *Cooling
+
+	// BeforePins marks an item that an earlier version wrote. Clients may have seen the header that it made of it.
+	BeforePins bool
+}
+
+// OwnBase makes an epoch its own base, though nobody has vouched for it yet.
+const OwnBase = format.MaxHistory
+
+func (it *Item) Code(c *codec.Coder) {
+	it.Tickets.Code(c)
+	codec.List(c, &it.Entries, 1<<20)
+	// One number for both, since older logs have only the flag.
+	both := uint64(it.Node) << 1
+	if it.Limits != nil {
+		both++
+	}
+	if codec.Uint(c, &both); c.Reading() {
+		if it.Node = format.NodeID(both >> 1); both&1 == 1 {
+			it.Limits = new(Limits)
+		}
+	}
+	if it.Limits != nil {
+		it.Limits.Code(c)
+	}
+	codec.Option(c, &it.Age)
+	if !c.More(!it.BeforePins) {
+		if c.Reading() {
+			it.BeforePins = true
+		}
+		return
+	}
+	codec.Each(c, &it.Pinned, format.MaxDevices, codec.Uint[format.DeviceID])
+	codec.List(c, &it.Releases, format.MaxReleases)
+	codec.Uint(c, &it.Base)
+	codec.List(c, &it.Vouches, format.MaxVouchers)
+	c.Bool(&it.Late)
+	if c.More(it.Cooling != nil) {
+		codec.Option(c, &it.Cooling)
+	}
+}
+
+// An Entry is a counted structure whose signature the proposer has checked.
+type Entry struct {
+	Structure  format.Structure
+	Void       bool
+	Checked    uint64   // the size of the history before its stored blocks were seen to, or 0
+	UnagedFrom uint64   // see state.Epoch; by the proposer's clock
+	Blocks     [][]byte // small ones, which the log then makes durable
+	Grants     []format.Grant
+
+	// VoidsEarly marks an entry that an earlier version wrote. That version made an update
+	// void if it came too early, and clients may have seen the epoch that says so.
+	VoidsEarly bool
+
+	hash format.Hash // of the structure, or zeros
+}
+
+// Prehash does a part of Apply's work beforehand. The structures must not change after it.
+func (it *Item) Prehash() {
+	for i := range it.Entries {
+		it.Entries[i].hash = it.Entries[i].Structure.Hash()
+	}
+}
+
+func (e *Entry) StructureHash() format.Hash {
+	if e.hash == (format.Hash{}) {
+		return e.Structure.Hash()
+	}
+	return e.hash
+}
+
+func (e *Entry) Code(c *codec.Coder) {
+	e.Structure.Code(c)
+	leavesOut := !e.VoidsEarly
+	c.Flags(&e.Void, &leavesOut)
+	if c.Reading() {
+		e.VoidsEarly = !leavesOut
+	}
+	codec.Uint(c, &e.Checked)
+	codec.Uint(c, &e.UnagedFrom)
+	codec.Each(c, &e.Blocks, format.MaxChanges, func(c *codec.Coder, b *[]byte) { c.Bytes(b, format.MaxBlock) })
+	codec.List(c, &e.Grants, format.MaxDevices)
+}
+
+// LacksGrants reports whether an entry is an administrator's amendment that has come
+// without the very grants that it signed. It would announce keys that nobody has.
+func (e *Entry) LacksGrants(p *state.Policy) bool {
+	s := &e.Structure
+	if s.Op != format.OpAmend || s.Amendment.Delivery == nil || !p.Administers(s.Device) && p.Bearer(s.Amendment) == nil {
+		return false
+	}
+	return s.Amendment.Delivery.Grants != format.HashGrants(e.Grants)
+}

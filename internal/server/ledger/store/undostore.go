@@ -1,0 +1,117 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/cold"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/layers"
+	"forkguard.dev/forkguard/internal/server/ledger/undo"
+)
+
+// The keys of a checkpoint's undo log are KeyUndo, its size, and one of these.
+const (
+	UndoStart   = 0 // -> the size of the checkpoint before
+	undoPage    = 1 // the key of its last record -> a page of package cold, compressed
+	undoEmptied = 2 // directory -> epoch
+)
+
+// undoPageBytes is small, since a reader of one directory unpacks a whole page.
+const undoPageBytes = 16 << 10
+
+// PutUndo adds the log of epochs that are in the tries, and end in a checkpoint.
+func (b *Batch) PutUndo(from *epoch.Epoch, epochs []*epoch.Epoch) error {
+	if len(epochs) == 0 {
+		return nil
+	}
+	u, err := undo.OfVersions(from, epochs)
+	if err == nil {
+		b.PutUndoLog(u, epoch.Span{From: from.Size(), To: epochs[len(epochs)-1].Size()})
+	}
+	return err
+}
+
+func (b *Batch) PutUndoLog(u *undo.Log, s epoch.Span) {
+	b.Put(Key(KeyUndo, s.To, UndoStart), Integer(&s.From))
+	u.Sort()
+	var page []byte
+	for i, r := range u.Records {
+		page = cold.AppendRecord(page, r)
+		if len(page) >= undoPageBytes || i == len(u.Records)-1 {
+			b.buf = s2.Encode(b.buf[:cap(b.buf)], page)
+			b.Set(append(Key(KeyUndo, s.To, undoPage), r.Key...), b.buf, nil)
+			page = page[:0]
+		}
+	}
+	for dir, number := range u.Emptied {
+		b.Put(Key(KeyUndo, s.To, undoEmptied, uint64(dir)), Integer(&number))
+	}
+}
+
+var errEnd = errors.New("nothing more is needed")
+
+// undoPart yields what expand makes of each database record in a part of a log, from one whose key ends in from on.
+func (db *DB) undoPart(prefix, from []byte, expand func(rest, value []byte) (records cold.Records, isLast bool, err error)) cold.Records {
+	return func(yield func(cold.Record, error) bool) {
+		bounds := Prefixed(prefix)
+		bounds.LowerBound = slices.Concat(prefix, from)
+		isOver := false
+		err := scanWithin(db.Pebble, bounds, func(k, value []byte) error {
+			records, isLast, err := expand(k[len(prefix):], value)
+			if err != nil {
+				return err
+			}
+			for r, err := range records {
+				if !yield(r, err) || err != nil {
+					isOver = true
+					return errEnd
+				}
+			}
+			if isLast {
+				return errEnd
+			}
+			return nil
+		})
+		if err != nil && err != errEnd && !isOver {
+			yield(cold.Record{}, err)
+		}
+	}
+}
+
+func (db *DB) UndoPages(s epoch.Span, keys cold.Keys) cold.Records {
+	return db.undoPart(Key(KeyUndo, s.To, undoPage), keys.From, func(lastKey, value []byte) (cold.Records, bool, error) {
+		page, err := s2.Decode(nil, value)
+		return cold.InPage(page, keys), !keys.Has(lastKey), err
+	})
+}
+
+func (db *DB) EmptiedLeaves(s epoch.Span, keys cold.Keys) cold.Records {
+	return db.undoPart(Key(KeyUndo, s.To, undoEmptied), keys.From[:min(len(keys.From), 8)], func(id, value []byte) (cold.Records, bool, error) {
+		if keys.To != nil && bytes.Compare(id, keys.To) >= 0 {
+			return cold.InPage(nil, keys), true, nil
+		}
+		c := cold.Change{Key: cold.Key{Dir: format.Stamp(binary.BigEndian.Uint64(id))}, IsGone: true}
+		before, _, err := db.ScanDir(c.Dir, s.From)
+		return func(yield func(cold.Record, error) bool) {
+			err := before(func(item layers.Item) error {
+				c.Tag = item.Tag
+				c.Before = item.Record
+				if r := c.Record(make([]byte, 0, c.RecordBytes())); keys.Has(r.Key) && !yield(r, nil) {
+					return errEnd
+				}
+				return nil
+			})
+			if err != nil && err != errEnd {
+				yield(cold.Record{}, err)
+			}
+		}, false, cmp.Or(err, codec.Decode(value, Integer(&c.Epoch)))
+	})
+}
