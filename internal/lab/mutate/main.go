@@ -29,7 +29,9 @@ var mutated = []string{
 
 // tested lists the packages whose short tests may catch a mutant.
 var tested = slices.Concat(mutated, []string{
-	"internal/server/triestore", "internal/server/ledger", "internal/server/gc", "internal/lab/sim", "internal/lab/abuse",
+	"internal/server/triestore", "internal/server/ledger", "internal/server/ledger/apply", "internal/server/ledger/layers",
+	"internal/server/ledger/prune", "internal/server/ledger/store", "internal/server/ledger/tip",
+	"internal/server/gc", "internal/lab/sim", "internal/lab/abuse",
 	"internal/lab/hostile", "internal/lab/hostile/branch", "internal/access/transfer", "cmd/forkguard",
 })
 

@@ -57,7 +57,7 @@ func (r *Remains) Target() (*store.Target, error) {
 	return r.target, nil
 }
 
-// Give is that of a Ledger.
+// Give is that of a catchup.Giver.
 func (r *Remains) Give(w io.Writer, request *catchup.Request) error {
 	return r.stored.Giver.Give(w, request)
 }

@@ -24,6 +24,7 @@ type Archive struct {
 // wait, and its error ends the work. A nil one does neither.
 type Pace func() error
 
+// Wait calls the pace, unless it is nil.
 func (p Pace) Wait() error {
 	if p == nil {
 		return nil

@@ -27,6 +27,7 @@ var ErrLeftOut = fmt.Errorf("%w: it went with the nodes that a rebuild has left 
 // ErrColdLost is ErrLost for a block.
 var ErrColdLost = fmt.Errorf("%w: %w", store.ErrLost, cold.ErrLost)
 
+// Unpacking returns the source of the pages in some blocks. If get is nil, every read fails.
 func Unpacking(get store.BlockFunc) cold.Source {
 	return func(h format.Hash) ([]byte, error) {
 		if get == nil {
@@ -40,6 +41,7 @@ func Unpacking(get store.BlockFunc) cold.Source {
 	}
 }
 
+// Cached returns a source that keeps what it has read.
 func Cached(pages *Cache[format.Hash, []byte], read cold.Source) cold.Source {
 	return func(h format.Hash) ([]byte, error) {
 		return pages.get(h, func() ([]byte, int, error) {
@@ -182,4 +184,5 @@ func (past *Past) nextColdRemoval(size uint64, path format.Path) (first uint64, 
 	return first, nil
 }
 
+// ErrPruned means that pruning has overtaken a read, which may be tried again.
 var ErrPruned = errors.New("the checkpoint has just been pruned")

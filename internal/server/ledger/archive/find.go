@@ -172,6 +172,7 @@ func (past *Past) Find(d format.DeviceID, counter uint32) (*epoch.Epoch, int, er
 	return past.FindWith(d, counter, past.epochOf)
 }
 
+// FindWith is Find for a caller that has its own way to learn the epoch of a place.
 func (past *Past) FindWith(d format.DeviceID, counter uint32, epochOf func(format.Stamp) (uint64, error)) (*epoch.Epoch, int, error) {
 	place := format.NewStamp(d, counter, 0)
 	mayBeWanted := past.history.MayHideStructures() // first, as it may arrive meanwhile

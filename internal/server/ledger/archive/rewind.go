@@ -42,6 +42,7 @@ func (past *Past) Rewinding(size uint64, use func(*Rewind) error) (err error) {
 	return err
 }
 
+// RewindThrough returns the way back to a size, through some cold history if that holds it.
 func (past *Past) RewindThrough(h cold.History, size uint64) (_ *Rewind, err error) {
 	r := &Rewind{past: past, size: size}
 	warm := size

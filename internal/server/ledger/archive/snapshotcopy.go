@@ -12,7 +12,7 @@ import (
 // A cold state rests on all of the undo log after it, and for a snapshot that grows without end. So each ledger also
 // keeps a copy of each snapshot that it had while that was warm: a checkpoint, and the epochs from there.
 //
-//   - Prune spares every copy that is whole. None is made afterwards: spareblocks.go sees to the other snapshots.
+//   - Prune spares every copy that is whole. None is made afterwards: prune/spares.go sees to the other snapshots.
 //   - A missing copy is not wanted, since the chain has the snapshot too. Nothing waits for it.
 
 // startOfCopy returns the checkpoint with which a cold state's copy begins, or nil if there is no whole one.
@@ -67,11 +67,13 @@ func (past *Past) WithCopies(sizes []uint64) (copied []uint64, _ error) {
 	return copied, nil
 }
 
+// IsAmong reports whether a size is in a sorted list.
 func IsAmong(sorted []uint64, size uint64) bool {
 	_, found := slices.BinarySearch(sorted, size)
 	return found
 }
 
+// SortedTogether returns the sizes of two lists, in order.
 func SortedTogether(some, others []uint64) []uint64 {
 	return slices.Sorted(slices.Values(slices.Concat(some, others)))
 }

@@ -33,8 +33,10 @@ func (f *DroppedFile) Code(c *codec.Coder) {
 	f.Content.Code(c)
 }
 
+// DroppedFiles are one record of a run's Files table.
 type DroppedFiles []DroppedFile
 
+// FilesPerRecord bounds their number.
 const FilesPerRecord = 256
 
 func (fs *DroppedFiles) Code(c *codec.Coder) { codec.List(c, (*[]DroppedFile)(fs), FilesPerRecord) }

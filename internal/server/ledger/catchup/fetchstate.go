@@ -42,7 +42,7 @@ type stateFetcher struct {
 }
 
 // fetchState writes the state at a head, and has commit add to the last batch, which makes it a checkpoint.
-// If that fails it removes the layers again. The caller holds f.reshaping.
+// If that fails it removes the layers again. The caller holds f.db.Reshaping.
 func (f *fetcher) fetchState(head format.Head, h *format.Header, commit func(*store.Batch, format.Vector) error) error {
 	var vector format.Vector
 	err := f.askValue(&Request{Piece: PieceVector, head: head}, func(delta []byte) bool {

@@ -30,6 +30,7 @@ type Request struct {
 	withCold bool
 }
 
+// A Piece is what a Request asks for.
 type Piece uint8
 
 const (
@@ -95,7 +96,7 @@ func (r *Request) AsksForLack() bool { return r.Piece == PieceLack }
 // until read says that it has enough. read may narrow the request in between.
 type Source func(r *Request, read func(io.Reader) (enough bool)) error
 
-// A GiveFunc answers a request, as Ledger.Give does.
+// A GiveFunc answers a request, as Giver.Give does.
 type GiveFunc func(io.Writer, *Request) error
 
 // GiveNothing answers for a ledger that cannot be read at all.

@@ -16,13 +16,13 @@ import (
 )
 
 // Recent history is warm: every ledger has it. The rest is cold: it is in the block store, and a ledger has only
-// a cold.Chain. This file makes it so, and coldread.go reads it.
+// a cold.Chain. This package makes it so, and package archive reads it.
 //
 //   - Only the log changes the chain, so all nodes agree on it at each entry, and every sweep knows of every block.
 //   - Warm history begins where the chain ends, even if the horizon is later, since old states are undone from there.
 //     Prune, Backfill and Lack treat what is cold as they treat what has expired.
 //   - A snapshot is either in the chain or in every ledger. It can go from the ledgers to the chain, and never back.
-//     Ledgers then keep spare copies of it: see snapshotcopy.go.
+//     Ledgers then keep spare copies of it: see archive/snapshotcopy.go.
 //   - Every epoch's hash stays in every ledger, as do the epochs with each device's last results. So neither
 //     a proof of consistency nor a returning device needs a block.
 

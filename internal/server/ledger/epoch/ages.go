@@ -37,6 +37,7 @@ func (a *AgeVotes) Code(c *codec.Coder) {
 	codec.Int(c, &a.HorizonDate)
 }
 
+// Of returns a node's vote, which has only zeros if there is none.
 func (a *AgeVotes) Of(node format.NodeID) AgeVote {
 	for _, v := range a.votes {
 		if v.Node == node {

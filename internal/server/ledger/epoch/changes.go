@@ -44,6 +44,7 @@ func Removals(n *format.Counted) iter.Seq[format.Path] {
 	}
 }
 
+// RemovalTag names a path in the index of removals.
 func RemovalTag(path format.Path) format.Tag {
 	h := format.SumOf(format.DomainRecord, &path)
 	return format.Tag(h[:16])

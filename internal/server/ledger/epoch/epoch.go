@@ -37,7 +37,7 @@ type Epoch struct {
 
 	Version    *triestore.Version // of State
 	Summary    format.Summary     // of a header that has one
-	KeptTally  *format.Tally      // see keptTallies
+	KeptTally  *format.Tally      // in some of those whose states have left memory
 	Raised     []format.Slot
 	Amendments []format.Amendment // that applied in it; set only when it is made
 	Grants     []format.Grant
@@ -64,6 +64,7 @@ func (e *Epoch) SetVersion(v *triestore.Version) {
 	e.Version, e.State.Files, e.State.Registry = v, v.Roots[layers.FilesRoot], v.Roots[layers.RegistryRoot]
 }
 
+// View returns the state after a recent epoch.
 func (e *Epoch) View() *View { return &View{Header: e.Header, State: e.State, Version: e.Version} }
 
 // HasRecords reports whether an epoch has all that its header names. A tip that was loaded may not.
@@ -72,8 +73,10 @@ func (e *Epoch) HasRecords() bool {
 	return hasCounted && (e.ChangesPins() || e.Header.Releases == format.Hash{})
 }
 
+// ChangesPins reports whether the epoch adds, releases or drops one.
 func (e *Epoch) ChangesPins() bool { return e.Pins.Adds || len(e.Pins.Releases)+len(e.Pins.Drops) > 0 }
 
+// New returns an epoch that has its structures and their list, but no state.
 func New(header format.Header, counted []format.Counted) *Epoch {
 	leaves := make([]format.Hash, len(counted))
 	for i := range counted {
@@ -83,15 +86,18 @@ func New(header format.Header, counted []format.Counted) *Epoch {
 	return &Epoch{Header: header, Counted: counted, List: format.NewMerkleList(leaves)}
 }
 
+// CountedList codes an epoch's structures and results.
 func CountedList(list *[]format.Counted) codec.Value {
 	return codec.Func(func(c *codec.Coder) { codec.List(c, list, proof.MaxCounted) })
 }
 
+// StampOf returns a structure's place: its device and its counter.
 func StampOf(s *format.Structure) format.Stamp { return format.NewStamp(s.Device, s.Counter, 0) }
 
 // HeaderBytes is about what an epoch with nothing in it takes in memory.
 const HeaderBytes = 512
 
+// ReplaySize returns about how many bytes a replay takes.
 func ReplaySize(e *proof.Epoch) int {
 	const releaseBytes = 140
 	return releaseBytes*len(e.Pins.Releases) + len(e.Files) + len(e.Registry) + len(e.Views)*len(format.Hash{}) + SizeOf(e.Counted)

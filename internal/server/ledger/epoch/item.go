@@ -86,6 +86,7 @@ func (it *Item) Prehash() {
 	}
 }
 
+// StructureHash returns that of the structure, which Prehash may have worked out.
 func (e *Entry) StructureHash() format.Hash {
 	if e.hash == (format.Hash{}) {
 		return e.Structure.Hash()

@@ -89,6 +89,7 @@ func (m *Limits) Cool(it *Item, p *state.Policy) {
 	}
 }
 
+// Retained returns the horizon, and the cold snapshots before it.
 func (m *Limits) Retained(p *state.Policy) cold.Retained {
 	r := cold.Retained{Horizon: max(m.Horizon, 1)}
 	for _, s := range p.Snapshots {

@@ -55,11 +55,13 @@ func (ss Spans) From(number uint64) (s Span, found bool) {
 	return ss[i], true
 }
 
+// Overlap reports whether any of the spans shares an epoch with another span.
 func (ss Spans) Overlap(with Span) bool {
 	s, found := ss.From(with.From)
 	return found && max(s.From, with.From) < min(s.To, with.To)
 }
 
+// Has reports whether any of the spans has the epoch with a number.
 func (ss Spans) Has(number uint64) bool { return ss.Overlap(Span{number, number + 1}) }
 
 // PassThrough reports whether the state at a size lies inside a span, and not at either end.

@@ -135,4 +135,5 @@ func (e *Epoch) CheckToken(t *format.TokenGrant, date uint64) error {
 	return e.State.CheckToken(&w, t, date)
 }
 
+// HoldsHugeDir reports whether the view keeps much memory for the outlines of huge directories.
 func (v *View) HoldsHugeDir() bool { return v.IsHuge != nil && v.IsHuge.Load() }

@@ -44,6 +44,7 @@ const (
 	DirValueAt = 1 + len(format.Hash{})
 )
 
+// AppendRecord appends that of a leaf.
 func AppendRecord(b []byte, leaf *triestore.Leaf) []byte {
 	if leaf.IsDir {
 		return append(append(append(b, dirRecord), leaf.ChildrenHash[:]...), leaf.Value...)
@@ -67,8 +68,10 @@ type Item struct {
 	Record []byte
 }
 
+// Compare orders items by their tags.
 func (i Item) Compare(j Item) int { return CompareTags(&i.Tag, &j.Tag) }
 
+// CompareTags orders tags as a trie does.
 func CompareTags(a, b *format.Tag) int {
 	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
 		return cmp.Compare(x, y)
@@ -79,8 +82,10 @@ func CompareTags(a, b *format.Tag) int {
 // TagBit returns the side that a tag is on, at a depth of a trie.
 func TagBit(tag *format.Tag, depth int) int { return int(tag[depth/8] >> (7 - depth%8) & 1) }
 
+// ErrMalformed means that pages do not hold items in order.
 var ErrMalformed = errors.New("a malformed layer")
 
+// AppendItem adds one to a page.
 func AppendItem(page []byte, tag format.Tag, record []byte) []byte {
 	return append(binary.AppendUvarint(append(page, tag[:]...), uint64(len(record))), record...)
 }
@@ -100,6 +105,7 @@ func CutItem(page []byte) (_ Item, rest []byte, _ error) {
 	return Item{format.Tag(page), record}, page[end:], nil
 }
 
+// AppendItems appends those of a page. Their records are parts of it.
 func AppendItems(items []Item, page []byte) ([]Item, error) {
 	for len(page) > 0 {
 		item, rest, err := CutItem(page)
@@ -116,8 +122,10 @@ func AppendItems(items []Item, page []byte) ([]Item, error) {
 // layers that make it up.
 type Usage struct{ Live, Stored int }
 
+// Usages has the usage of each directory that is not empty.
 type Usages map[format.Stamp]Usage
 
+// ItemBytes returns about what a record takes in a page.
 func ItemBytes(record []byte) int { return len(format.Tag{}) + 1 + len(record) }
 
 // Change counts an item that puts one record in place of another. Either may be nil.
@@ -134,6 +142,7 @@ func (t *Usage) Change(before, after []byte) {
 // that the others can expire.
 func (t Usage) Wasteful() bool { return t.Live == 0 || t.Stored > 2*t.Live+2048 }
 
+// Update replaces the usages of some directories.
 func (ts Usages) Update(changed Usages) {
 	for dir, t := range changed {
 		if ts[dir] = t; t.Live == 0 {
@@ -142,6 +151,7 @@ func (ts Usages) Update(changed Usages) {
 	}
 }
 
+// PageBytes is the size from which a page takes no further item.
 const PageBytes = 64 << 10
 
 // A Listing is a directory at a checkpoint.
@@ -192,6 +202,7 @@ func StableOrder(items []Item) []uint64 {
 // A Scan visits a directory's items in order. It may be called again.
 type Scan func(visit func(Item) error) error
 
+// ScanOf returns the scan of items that are in memory.
 func ScanOf(items []Item) Scan {
 	return func(visit func(Item) error) error {
 		for _, item := range items {
@@ -206,6 +217,7 @@ func ScanOf(items []Item) Scan {
 // MaxPassDepth is how far a range of tags is split at most, since all of its items may have one tag.
 const MaxPassDepth = 16
 
+// HasPrefix reports whether two tags agree in some first bits.
 func HasPrefix(tag, prefix format.Tag, bits int) bool {
 	whole := bits / 8
 	return bytes.Equal(tag[:whole], prefix[:whole]) && (bits%8 == 0 || (tag[whole]^prefix[whole])>>(8-bits%8) == 0)
@@ -216,4 +228,5 @@ func RecordOf(leaf *merkle.Node, value []byte) []byte {
 	return AppendRecord(nil, &triestore.Leaf{IsDir: leaf.IsDir(), Value: value, ChildrenHash: leaf.Children().Hash()})
 }
 
+// Clone returns a copy that does not keep the item's page.
 func (i Item) Clone() Item { return Item{i.Tag, bytes.Clone(i.Record)} }

@@ -10,6 +10,7 @@ import (
 // One directory can be larger than a node's memory. So whatever loads, gives, takes or checks all
 // of one has its items go by in order, and holds only a range of them at a time.
 
+// FlipBit moves a tag to the other side, at a depth of a trie.
 func FlipBit(tag *format.Tag, depth int) { tag[depth/8] ^= 0x80 >> (depth % 8) }
 
 // BuiltAtOnce is how many leaves a part of a TrieBuilder has at most.
@@ -72,6 +73,7 @@ func (b *TrieBuilder) closePart() (*merkle.Node, error) {
 	return n, nil
 }
 
+// Finish returns the whole trie.
 func (b *TrieBuilder) Finish() (*merkle.Node, error) {
 	for {
 		if n, err := b.closePart(); err != nil || len(b.lefts) == 0 {
@@ -95,11 +97,13 @@ func hashPart(items []Item, depth int) (*merkle.Node, error) {
 	return merkle.Stub(room.Build(LeavesOf(room, items, nil), depth).Hash(), nil, 0), nil
 }
 
+// Add takes the next item, and fails if that is out of order.
 func (c *Checker) Add(item Item) error {
 	c.Subdirs = AppendIfDir(c.Subdirs, item)
 	return c.trie.Add(item)
 }
 
+// AppendIfDir appends a copy of an item that is a directory.
 func AppendIfDir(subdirs []Item, item Item) []Item {
 	if len(item.Record) > 0 && item.Record[0] == dirRecord {
 		return append(subdirs, item.Clone())
@@ -116,6 +120,7 @@ func (c *Checker) Matches(want format.Hash) bool {
 	return err == nil && c.trie.count > 0 && n.Hash() == want
 }
 
+// LeavesOf returns those in some items. The children of a directory are a stub with a source.
 func LeavesOf(room *merkle.Arena, items []Item, from merkle.Source) []*merkle.Node {
 	leaves := make([]*merkle.Node, len(items))
 	for i := range items {
@@ -124,6 +129,7 @@ func LeavesOf(room *merkle.Arena, items []Item, from merkle.Source) []*merkle.No
 	return leaves
 }
 
+// BuildDir returns the trie of some leaves at a depth, and fails unless it has the wanted hash.
 func BuildDir(room *merkle.Arena, dir format.Stamp, leaves []*merkle.Node, depth int, want format.Hash) (*merkle.Node, error) {
 	n := room.Build(leaves, depth)
 	if n.Hash() != want {

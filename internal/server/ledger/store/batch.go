@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
+// A Batch gathers writes that are committed together.
 type Batch struct {
 	*pebble.Batch
 	buf []byte
@@ -21,11 +22,13 @@ type Batch struct {
 	SpillErr   error
 }
 
+// Put encodes a record.
 func (b *Batch) Put(k []byte, v codec.Value) {
 	b.buf = codec.Append(b.buf[:0], v)
 	b.Set(k, b.buf, nil)
 }
 
+// PutEpoch adds its header, structures, changes of pins, removals and grants.
 func (b *Batch) PutEpoch(e *epoch.Epoch) {
 	number := e.Header.Number
 	b.Put(Key(KeyHeader, number), &e.Header)
@@ -49,6 +52,7 @@ func (b *Batch) putRemovals(e *epoch.Epoch) {
 	}
 }
 
+// CommitMeta adds the Meta, commits the batch and syncs it.
 func (b *Batch) CommitMeta(m *Meta) error {
 	b.Put(Key(KeyMeta), m)
 	return b.Commit(pebble.Sync)
@@ -72,6 +76,7 @@ func (b *Batch) PutLeaves(line format.Frontier, leaves []byte) format.Frontier {
 	return line
 }
 
+// NewBatch returns an empty one.
 func (db *DB) NewBatch() *Batch { return &Batch{Batch: db.Pebble.NewBatch()} }
 
 // PutCheckpoint adds all of a checkpoint but its directories.

@@ -19,6 +19,7 @@ type ScannedDir struct {
 	IsLarge bool
 }
 
+// IsEmpty reports whether the directory has no items.
 func (d *ScannedDir) IsEmpty() bool { return !d.IsLarge && len(d.Items) == 0 }
 
 var errLayerGone = errors.New("a directory's layer was removed while it was read")

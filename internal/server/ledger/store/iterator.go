@@ -22,6 +22,7 @@ type ScanIterator struct {
 	err     error
 }
 
+// NewScanIterator returns one that must be closed.
 func NewScanIterator(source pebble.Reader, o *pebble.IterOptions) (*ScanIterator, error) {
 	it, err := source.NewIter(o)
 	return &ScanIterator{source: source, options: o, Iterator: it, opened: time.Now()}, err

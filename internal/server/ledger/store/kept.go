@@ -15,6 +15,7 @@ var ErrExpired = errors.New("that state has expired")
 // from. The last one has no end: it is all warm history.
 type KeptRange struct{ Checkpoint, size uint64 }
 
+// KeptRanges are in order, and never empty.
 type KeptRanges []KeptRange
 
 // Floor returns the checkpoint from which on everything stays.
@@ -65,6 +66,7 @@ func (db *DB) Lend(size, horizon uint64) {
 	}
 }
 
+// IsLentBefore reports whether another ledger is fetching a state before a size.
 func (db *DB) IsLentBefore(size uint64) bool {
 	lent := db.lent.Load()
 	return lent != nil && lent.size < size && time.Now().Before(lent.until)

@@ -11,7 +11,7 @@ import (
 
 // A key is one of these letters and then big-endian numbers.
 const (
-	KeyMeta        = 'm' // -> meta; and size of the last checkpoint -> nothing (see bookmark.go)
+	KeyMeta        = 'm' // -> Meta; and size of the last checkpoint -> nothing (see bookmark.go)
 	KeyHeader      = 'h' // epoch -> Header
 	KeyCounted     = 'e' // epoch -> its structures and results, if it has any
 	KeySubtree     = 't' // height, index -> Hash
@@ -28,7 +28,7 @@ const (
 	KeyPinChanges  = 'c' // epoch -> PinChanges, if it has any
 	KeyOwners      = 'o' // -> epoch.PinTable
 	KeyLayer       = 'l' // directory, the complement of a checkpoint's size, page -> items
-	KeyWanted      = 'w' // -> wanted; a ledger without it is whole
+	KeyWanted      = 'w' // -> Wanted; a ledger without it is whole
 	KeyPartial     = 'x' // -> nothing, if the ledger is Partial
 	KeyFetching    = 'f' // -> the size of a state that is being fetched
 	KeySpilled     = 'b' // -> the size of a checkpoint whose layers are partly written
@@ -38,6 +38,7 @@ const (
 	KeySparedChain = 'i' // -> the cold.Chain that those are for
 )
 
+// Key returns that of a kind with some numbers.
 func Key(kind byte, numbers ...uint64) []byte {
 	k := append(make([]byte, 0, 33), kind)
 	for _, n := range numbers {
@@ -51,6 +52,7 @@ func GrantEpoch(k []byte) (number uint64, known bool) {
 	return NumberIn(k, 2), len(k) > len(Key(KeyGrant, 0, 0))
 }
 
+// RemovalKey returns where the index of removals has a path. The numbers of epochs follow.
 func RemovalKey(path format.Path) []byte {
 	tag := epoch.RemovalTag(path)
 	return append(Key(KeyRemoval), tag[:]...)
@@ -67,6 +69,7 @@ func NumberIn(k []byte, i int) uint64 {
 	return 0
 }
 
+// Integer codes a record that is one number.
 func Integer(n *uint64) codec.Value { return codec.Func(func(c *codec.Coder) { codec.Uint(c, n) }) }
 
 // From version 5 on it may lack a part of its history, and the earlier ones have the same layout as a whole one. But a newer one may hold structures
@@ -105,6 +108,7 @@ func (p *LogPosition) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Term)
 }
 
+// CheckVersion fails if this program cannot read a ledger's format.
 func CheckVersion(o Options, m *Meta) error {
 	if m.Version < OldestVersion || m.Version > Version {
 		return fmt.Errorf("%s has version %d of the format, and this program reads versions %d to %d", o.Dir, m.Version, OldestVersion, Version)

@@ -33,6 +33,7 @@ func (y Layer) Key(page uint32) []byte {
 	return binary.BigEndian.AppendUint32(LayersFrom(y.Dir, y.Size), page)
 }
 
+// LayerOf returns the layer that the page with a key belongs to.
 func LayerOf(k []byte) (Layer, error) {
 	if len(k) != 21 {
 		return Layer{}, layers.ErrMalformed
@@ -48,6 +49,7 @@ type LayerWriter struct {
 	filled int
 }
 
+// Add takes the next item.
 func (w *LayerWriter) Add(tag format.Tag, record []byte) {
 	if w.filled >= layers.PageBytes {
 		w.Flush()
@@ -81,8 +83,10 @@ func (w *LayerWriter) spill(k, page []byte) {
 	}
 }
 
+// ErrHugeDir is for a reader that has too little room, and must scan the directory.
 var ErrHugeDir = errors.New("the directory is too large to be read at once")
 
+// ErrFullLayer is for a reader of changes, which must read the whole directory.
 var ErrFullLayer = errors.New("the directory has been written anew")
 
 func (b *Batch) putLayer(y Layer, items layers.Scan) error {

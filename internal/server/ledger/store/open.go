@@ -72,6 +72,7 @@ func (d withoutOptionsFiles) List(dir string) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }), err
 }
 
+// Disk returns the file system that Dir is in.
 func (o Options) Disk() vfs.FS { return cmp.Or(o.FS, vfs.Default) }
 
 type pebbleLogger struct{ *slog.Logger }
@@ -160,6 +161,7 @@ func (db *DB) RemoveLeftovers() {
 	disk.RemoveAll(disk.PathJoin(dir, detachedTable))
 }
 
+// Create writes the first checkpoint of a new ledger.
 func (db *DB) Create(genesis *format.Genesis, header format.Header, m *Meta) error {
 	b, leaf := db.NewBatch(), header.Leaf()
 	b.Put(Key(KeyAmendment, 0), &genesis.Amendment)

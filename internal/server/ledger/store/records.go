@@ -19,11 +19,13 @@ func (db *DB) VectorFrom(size uint64) (uint64, format.Vector, error) {
 	return db.VectorBefore(size)
 }
 
+// ReadHeader returns that of a warm epoch.
 func (db *DB) ReadHeader(number uint64) (h format.Header, err error) {
 	err = db.Get(Key(KeyHeader, number), &h)
 	return h, err
 }
 
+// ReadEpoch returns a warm one, without its state. It fails with ErrWanted if the ledger lacks it.
 func (db *DB) ReadEpoch(number uint64) (*epoch.Epoch, error) {
 	if db.Wanted().Epochs.Has(number) {
 		return nil, db.ErrWanted()

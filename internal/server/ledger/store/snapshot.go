@@ -24,6 +24,7 @@ type RecordFunc func(k, value []byte) error
 // A RecordWriter writes each key and value after its length, and at the end an empty key.
 type RecordWriter struct{ out *bufio.Writer }
 
+// NewRecordWriter returns one that buffers until Flush or End.
 func NewRecordWriter(w io.Writer) RecordWriter { return RecordWriter{bufio.NewWriterSize(w, 256<<10)} }
 
 func (w RecordWriter) field(b []byte) error {

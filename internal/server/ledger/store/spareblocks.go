@@ -53,6 +53,7 @@ func (db *DB) SparedChain() cold.Chain {
 	return chain
 }
 
+// FetchSpare stores a spare of a block.
 func (db *DB) FetchSpare(h format.Hash) error {
 	block, err := db.Options.Blocks(h)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 // each checkpoint lists its own in one record, and the vectors tell which that is.
 // No vector counts a job's, so each of those has a record of its own.
 
+// PutPlaces notes which of a checkpoint's epochs holds each structure.
 func (b *Batch) PutPlaces(epochs []*epoch.Epoch, size uint64) {
 	for _, e := range epochs {
 		for i := range e.Counted {

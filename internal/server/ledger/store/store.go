@@ -89,6 +89,7 @@ func read(disk pebble.Reader, k []byte, v codec.Value) error {
 	return nil
 }
 
+// Get decodes a record, or fails with pebble.ErrNotFound. One that is malformed is damage.
 func (db *DB) Get(k []byte, v codec.Value) error {
 	err := read(db.Pebble, k, v)
 	if errors.Is(err, errMalformed) {
@@ -105,6 +106,7 @@ func (db *DB) GetIfAny(k []byte, v codec.Value) error {
 	return nil
 }
 
+// Prefixed returns the bounds of the keys that start with a prefix.
 func Prefixed(prefix []byte) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: prefix, UpperBound: append(bytes.Clone(prefix), bytes.Repeat([]byte{0xff}, 40)...)}
 }
@@ -115,7 +117,7 @@ func Scan(r pebble.Reader, prefix []byte, visit func(rest, value []byte) error) 
 	return scanWithin(r, Prefixed(prefix), func(k, value []byte) error { return visit(k[len(prefix):], value) })
 }
 
-// scanWithin is scan for a range of keys.
+// scanWithin is Scan for a range of keys.
 func scanWithin(r pebble.Reader, bounds *pebble.IterOptions, visit RecordFunc) error {
 	it, err := NewScanIterator(r, bounds)
 	if err != nil {

@@ -20,7 +20,7 @@ type Target struct {
 	Ages    epoch.AgeVotes
 	Owners  epoch.PinTable
 	Vouches []format.Vouch
-	Partial bool // see Ledger.Partial
+	Partial bool // see tip.History.Partial
 }
 
 func (t *Target) Code(c *codec.Coder) {

@@ -39,6 +39,7 @@ func (b *Batch) PutUndo(from *epoch.Epoch, epochs []*epoch.Epoch) error {
 	return err
 }
 
+// PutUndoLog adds that of the epochs between two checkpoints.
 func (b *Batch) PutUndoLog(u *undo.Log, s epoch.Span) {
 	b.Put(Key(KeyUndo, s.To, UndoStart), Integer(&s.From))
 	u.Sort()
@@ -86,6 +87,7 @@ func (db *DB) undoPart(prefix, from []byte, expand func(rest, value []byte) (rec
 	}
 }
 
+// UndoPages yields the records of a stored log that have some keys, but for those of EmptiedLeaves.
 func (db *DB) UndoPages(s epoch.Span, keys cold.Keys) cold.Records {
 	return db.undoPart(Key(KeyUndo, s.To, undoPage), keys.From, func(lastKey, value []byte) (cold.Records, bool, error) {
 		page, err := s2.Decode(nil, value)
@@ -93,6 +95,7 @@ func (db *DB) UndoPages(s epoch.Span, keys cold.Keys) cold.Records {
 	})
 }
 
+// EmptiedLeaves yields those for the directories that the log lists as emptied.
 func (db *DB) EmptiedLeaves(s epoch.Span, keys cold.Keys) cold.Records {
 	return db.undoPart(Key(KeyUndo, s.To, undoEmptied), keys.From[:min(len(keys.From), 8)], func(id, value []byte) (cold.Records, bool, error) {
 		if keys.To != nil && bytes.Compare(id, keys.To) >= 0 {

@@ -14,7 +14,7 @@ import (
 )
 
 // A ledger always has its present state, every amendment and grant, and the hash of every epoch.
-// The rest of its history may be wanted: it has leapt over that, and has yet to fetch it (backfill.go).
+// The rest of its history may be wanted: it has leapt over that, and has yet to fetch it (catchup/backfill.go).
 // What is wanted never passes for empty or expired. Every answer that needs it fails.
 
 var (
@@ -44,13 +44,14 @@ func (db *DB) Wanted() *Wanted { return db.wanted.Load() }
 // SetSought gives what Sought reports from now on.
 func (db *DB) SetSought(isSought bool) { db.sought.Store(isSought) }
 
+// LoadWanted reads the record of what the ledger lacks.
 func (db *DB) LoadWanted() error {
 	w := new(Wanted)
 	db.wanted.Store(w)
 	return db.GetIfAny(Key(KeyWanted), w)
 }
 
-// CommitWanted commits a batch that changes what is wanted. The caller holds l.reshaping.
+// CommitWanted commits a batch that changes what is wanted. The caller holds db.Reshaping.
 func (db *DB) CommitWanted(b *Batch, w Wanted) error {
 	defer b.Reset()
 	b.Put(Key(KeyWanted), &w)

@@ -97,7 +97,7 @@ func (hist *History) Recent(size uint64) bool {
 // the disk they would fall further behind.
 func (hist *History) Hold(size uint64) { hist.held.Store(size) }
 
-// WarmHeader is Header that needs no block.
+// WarmHeader returns that of an epoch which is not cold, so it needs no block.
 func (hist *History) WarmHeader(number uint64) (format.Header, error) {
 	e := hist.RecentEpoch(number)
 	if e != nil {
@@ -154,7 +154,8 @@ func (hist *History) MayHideStructures() bool {
 	return len(lack.Unreplayed) > 0 || lack.Owed
 }
 
-// WarmEpochOf is epochOf for this ledger's own records. It need look no further than the history of size by.
+// WarmEpochOf returns the number of the epoch that holds a place, from this ledger's own records, or pebble.ErrNotFound.
+// It need look no further than the history of size by.
 func (hist *History) WarmEpochOf(place format.Stamp, by uint64) (number uint64, err error) {
 	hist.mu.RLock()
 	number, ok := hist.epochByStamp[place]

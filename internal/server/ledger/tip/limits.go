@@ -47,6 +47,7 @@ func (hist *History) Limits() epoch.Limits {
 // snapshots aside.
 func (hist *History) Horizon() uint64 { return max(hist.Limits().Horizon, 1) }
 
+// CheckRetained fails with store.ErrExpired unless the state at a size is served.
 func (hist *History) CheckRetained(size uint64) error {
 	if size < hist.Horizon() && !hist.Tip().State.Policy.IsSnapshot(size) {
 		return store.ErrExpired

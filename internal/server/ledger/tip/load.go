@@ -42,6 +42,7 @@ func (hist *History) storedPolicy() (*state.Policy, error) {
 	return founding.Amend(hist.amendments[1:]...)
 }
 
+// LoadAmendments reads them all. It comes before StartAt.
 func (hist *History) LoadAmendments() error {
 	err := store.Scan(hist.db.Pebble, store.Key(store.KeyAmendment), func(_, value []byte) error {
 		hist.amendments = append(hist.amendments, format.Amendment{})

@@ -36,6 +36,7 @@ func (hist *History) ReplayOf(before *epoch.View, e *epoch.Epoch) (*proof.Epoch,
 	return replay, w.Err()
 }
 
+// ReplayWith returns the replay of an epoch whose witness is known.
 func (hist *History) ReplayWith(witness proof.Witness, e *epoch.Epoch) *proof.Epoch {
 	replay := &proof.Epoch{Header: e.Header, Counted: e.Counted, Pins: e.Pins, Witness: witness}
 	if len(e.Counted)+len(e.Pins.Releases) == 0 {

@@ -131,6 +131,7 @@ func (hist *History) SavedBases() []uint64 {
 	return limits.Bases(policy)
 }
 
+// SavedLimitsAndPolicy returns those of the last checkpoint.
 func (hist *History) SavedLimitsAndPolicy() (epoch.Limits, *state.Policy) {
 	hist.mu.RLock()
 	defer hist.mu.RUnlock()

@@ -50,7 +50,7 @@ func (s subtrees) trim(saved uint64) {
 	}
 }
 
-// subtree is called with l.mu held. A failure to read is in l.Err.
+// subtree is called with hist.mu held. A failure to read is in hist.db.Err.
 func (hist *History) subtree(level int, index uint64) format.Hash {
 	if row := &hist.subtrees[level]; index >= row.first {
 		return row.hashes[index-row.first]
@@ -127,6 +127,7 @@ func (hist *History) IsTrue(e *epoch.Epoch, number uint64) bool {
 	return hist.IsTrueHeader(&e.Header, number) && e.List.Root() == e.Header.Counted && e.Pins.Hash() == e.Header.Releases
 }
 
+// IsTrueHeader is IsTrue for a header alone.
 func (hist *History) IsTrueHeader(h *format.Header, number uint64) bool {
 	return h.Leaf() == hist.ConsistencyPath(number, number+1)[0]
 }

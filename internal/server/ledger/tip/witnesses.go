@@ -66,6 +66,7 @@ func (c *WitnessCache) Add(epoch uint64, w proof.Witness) {
 	}
 }
 
+// Get returns the witness of an epoch, if it is still kept.
 func (c *WitnessCache) Get(epoch uint64) (proof.Witness, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -171,6 +171,7 @@ func (f *flusher) pace() triestore.Pace {
 	}
 }
 
+// Close ends any flush, and releases the pages.
 func (t *Tree) Close() error {
 	t.flusher.stopping.Store(true)
 	t.flusher.running.Wait()

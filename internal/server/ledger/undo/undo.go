@@ -15,8 +15,6 @@ import (
 	"forkguard.dev/forkguard/internal/server/triestore"
 )
 
-// This file works out the undo log of the epochs between two checkpoints: see package cold. undostore.go stores it.
-
 // Besides the leaves of directories, the log has keys under these IDs, which no entry has.
 const (
 	VectorDir    format.Stamp = 2 // a slot -> its counter
@@ -26,6 +24,7 @@ const (
 
 func isTreeDir(dir format.Stamp) bool { return dir == layers.RootDir || dir > TransientDir }
 
+// NumberedKey returns a key of VectorDir or TransientDir.
 func NumberedKey(dir format.Stamp, n uint32) cold.Key {
 	k := cold.Key{Dir: dir}
 	binary.BigEndian.PutUint32(k.Tag[:], n)
@@ -52,10 +51,12 @@ func (u *Log) add(c cold.Change) {
 	u.buf = u.buf[:c.RecordBytes()]
 }
 
+// Sort orders the records by their keys.
 func (u *Log) Sort() {
 	slices.SortFunc(u.Records, func(a, b cold.Record) int { return bytes.Compare(a.Key, b.Key) })
 }
 
+// InOrder yields the records by their keys.
 func (u *Log) InOrder() cold.Records {
 	u.Sort()
 	return func(yield func(cold.Record, error) bool) {
@@ -172,6 +173,7 @@ func (d *epochDiffer[T]) compareDir(dir format.Stamp, tries [2]T) {
 	})
 }
 
+// RemovalOf returns the key under which the log has the removals of a path.
 func RemovalOf(path format.Path) cold.Key {
 	return cold.Key{Dir: removalsDir, Tag: epoch.RemovalTag(path)}
 }
@@ -195,6 +197,7 @@ type fileRoot struct {
 	scratch bool
 }
 
+// RootOf returns what a sweep needs of a content.
 func RootOf(n *format.Content) fileRoot { return fileRoot{n.Root, n.Levels, n.Scratch} }
 
 func (f fileRoot) Content() *format.Content {
@@ -271,6 +274,7 @@ type ViewDiffer struct {
 	Failure error
 }
 
+// NewViewDiffer returns one with an empty log.
 func NewViewDiffer() *ViewDiffer {
 	d := &ViewDiffer{epochDiffer: newEpochDiffer[*merkle.Node]()}
 	d.compare = func(tries [2]*merkle.Node, visit func(format.Tag, *[2]leafSide[*merkle.Node])) {
@@ -294,6 +298,7 @@ func NewViewDiffer() *ViewDiffer {
 	return d
 }
 
+// AddViews adds an epoch, given the states around it.
 func (d *ViewDiffer) AddViews(e *epoch.Epoch, before, after *epoch.View) {
 	d.addEpoch(e, [2]format.Vector{before.Vector, after.Vector}, [2]*merkle.Node{before.Files, after.Files}, [2]*merkle.Node{before.Registry, after.Registry})
 }
