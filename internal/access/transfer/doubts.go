@@ -66,8 +66,9 @@ func (p *pattern) readings(tops []string) (all []reading) {
 
 // cutTop returns what follows in a pattern that starts with a tree's path, or with the last names of that.
 func cutTop(glob, top string) (rest string, ok bool) {
+	glob = strings.TrimLeft(glob, "*/") // which may stand for the names above
 	for top = strings.Trim(top, "/"); top != ""; _, top, _ = strings.Cut(top, "/") {
-		if rest, ok := strings.CutPrefix(strings.TrimPrefix(glob, "/"), top+"/"); ok {
+		if rest, ok := strings.CutPrefix(glob, top+"/"); ok {
 			return "/" + rest, true
 		}
 	}

@@ -50,10 +50,6 @@ func ParsePatterns(texts []string) (all Patterns, _ error) {
 		return nil, &PatternError{maxPatterns, texts[maxPatterns], fmt.Errorf("there may be at most %d patterns", maxPatterns)}
 	}
 	for i, text := range texts {
-		if text == "!" {
-			all = nil
-			continue
-		}
 		glob, includes := strings.CutPrefix(text, "+ ")
 		if !includes {
 			glob = strings.TrimPrefix(text, "- ")

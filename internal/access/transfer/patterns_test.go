@@ -23,6 +23,9 @@ func TestAPatternThatIsPlainlyMistypedIsRefused(t *testing.T) {
 		`"/" between`:     {`build\out`, `uploads\`, `.\secret`, `build\*.o`, `\*.o`, `\#notes`, `.*\.o$`, `my\ file`, `\`, `\\`, `\\*`, `\*`},
 		"braces":          {"*.{o,a}", "log{1..3}"},
 		"an empty name":   {"./a", "a//b", "/", ".", "../a", "a/.", "a/../b", "+ ./a"},
+		"hold no list":    {`["*.key", ".env"]`, `['.env']`, `exclude = ["a"]`, "[*.key, .env]", "*.[key|pem]", "*.[key,pem]"},
+		"parentheses":     {"*.(key|pem)", "*.@(key|pem)", "*.@(key)", "a!(b)"},
+		"would forget":    {"!"},
 		"only ASCII":      {"caf[éè]"},
 		"backwards":       {"[b-a]"},
 		"longer than 409": {strings.Repeat("a", maxPatternLength+1)},
@@ -44,6 +47,7 @@ func TestAPatternThatIsPlainlyMistypedIsRefused(t *testing.T) {
 func TestOddNamesCanStillBeExcluded(t *testing.T) {
 	for text, name := range map[string]string{
 		"a[ ]": "a ", `[\!]a`: "!a", "[-]n": "-n", "a [#] b": "a # b", `a[\\]b`: `a\b`, "[{]a,b}": "{a,b}", "[*]": "*", `\[a\]`: "[a]", "Icon?": "Icon\r",
+		"* (1).*": "a (1).txt", "*.[ch]": "a.c", "[a-z0-9,_]": ",", "*.[pP][eE][mM]": "a.pem",
 		"#*#": "#a#", "*~": "a~", "~$*": "~$a.doc", "$RECYCLE.BIN": "$RECYCLE.BIN", "*,v": "a,v", "Issue #12": "Issue #12", "+page.js": "+page.js", "...": "...",
 		"می\u200cرود": "می\u200cرود", "caf\u00e9": "cafe\u0301", "cafe\u0301*": "caf\u00e9s", "cafe*": "cafe\u0301",
 	} {
@@ -64,6 +68,7 @@ func TestAPatternThatMissesWhatItIsMeantForIsRefused(t *testing.T) {
 	}
 	for text, meant := range map[string]string{
 		src + "/.env": "/.env", link + "/.env": "/.env", "proj/.env": "/.env", "/proj/*.o": "/*.o", "/t/uploads/": "/uploads/", "t/uploads/*": "/uploads/*",
+		"**/proj/.env": "/.env", "*/proj/.env": "/.env",
 		".git,.env": ".env", "*.a *.o": "*.o", ".git; uploads/": "uploads/", "y|.env": ".env", "P uploads/": "uploads/", "* .env": ".env",
 		"^.env$": ".env", "＊.o": "*.o", "My\u00a0Files": "My Files", "lib/**/gen": "lib/gen",
 	} {

@@ -78,7 +78,7 @@ func TestPatternsExcludeWhatRsyncDoes(t *testing.T) {
 	cases := strings.Fields(`a a/ /a /a/ b/ a/b /a/b b/a/ *.o *.o/ /*.o * */ /*/ .* ? ?? a* a/* */c /*/c a/*/c ** **/c /**/c a/** a/**/c a**c **b/ b/** b/***
 		/a/*** a*** *** [a-b] [!a] [^a-c]* []] [!]] [a-] [\]] [[:upper:]][[:digit:]] [[:punct:]] a[/]b a[!x]b a?b [*] [\\] [\\]* \[ é ` +
 		"\xff n?l")
-	lists := [][]string{{"s p"}, {"- c"}, {"+ a/c", "c"}, {"+ */", "+ *.o", "*"}, {"c", "!", "a"}}
+	lists := [][]string{{"s p"}, {"- c"}, {"+ a/c", "c"}, {"+ */", "+ *.o", "*"}}
 	for _, pattern := range cases {
 		lists = append(lists, []string{pattern})
 	}

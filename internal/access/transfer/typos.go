@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -20,6 +21,7 @@ var typos = []struct {
 	{regexp.MustCompile(`[\r\n\x{FEFF}]`), `it holds a line's end or a byte order mark; give a list to --exclude-from`},
 	{regexp.MustCompile(`[\p{Cc}\x{200B}\x{2060}\x{AD}]`), `it holds a tab or another character that cannot be seen; write "*" in its place if a name has one`},
 	{regexp.MustCompile(`(^|/)` + unseen + `|` + unseen + `(/|$)`), `a name in it starts or ends with a space, or a character that cannot be seen; write "[ ]" if that is meant`},
+	{regexp.MustCompile(`^!$`), `rsync would forget the patterns before it; leave out those that are not meant`},
 	{regexp.MustCompile(`^!`), `an exception is written "+ NAME", before the pattern that it overrides; write "[\!]" for that character`},
 	{regexp.MustCompile(`^-`), `it looks like a flag, as if the pattern before it were missing; write "[-]" for that character`},
 	{regexp.MustCompile(`^["'\x60\p{Pi}„].*["'\x60\p{Pi}\p{Pf}][,;]?$`), `the quotes are part of it; leave them out`},
@@ -27,13 +29,20 @@ var typos = []struct {
 	{regexp.MustCompile(`^(~|\$HOME|\$PWD|%\w+%|[A-Za-z]:)[/\\]|\$\{`), `it is not a path on this machine: a pattern starts from the top of the tree, as "/build" does`},
 	{regexp.MustCompile(`\\`), `write "/" between names, "*" for any characters, and brackets around a special one, as in "[*]" or "[\\]"`},
 	{regexp.MustCompile(`\{[^{}]*(,|\.\.)[^{}]*\}`), `braces are not expanded; write a pattern for each choice, or "[{]" for that character`},
+	{regexp.MustCompile(`\([^()]*\|[^()]*\)|[@!]\(.*\)`), `parentheses make no choice; write a pattern for each, or "[(]" for that character`},
 	{regexp.MustCompile(`^/$|//|(^|/)\.\.?(/|$)`), `no path in a tree has ".", ".." or an empty name; write "/build" for build at the top`},
 }
+
+// listInBrackets is the sign of a class that was meant for a list of words, as in JSON.
+var listInBrackets = regexp.MustCompile(`^\[(.*".+".*|.*'.+'.*|.*[a-z]{2} *[,|] *[^]]{2}.*|.*\*\.\w.*)\]$`)
 
 // checkSpelling refuses a pattern that can be seen to be mistyped.
 func checkSpelling(glob string) error {
 	if len(glob) > maxPatternLength {
 		return fmt.Errorf("it is longer than %d bytes", maxPatternLength)
+	}
+	if slices.ContainsFunc(globToken.FindAllString(glob, -1), listInBrackets.MatchString) {
+		return errors.New("brackets match one character, and hold no list; give each pattern by itself, or on a line of its own")
 	}
 	blanked := blankBrackets(glob)
 	for _, typo := range typos {
