@@ -18,14 +18,14 @@ About 600 tests of clusters now run under `testing/synctest`, on a network in me
 | What of package variables that read the clock at start-up? | The bubble first sleeps from the year 2000 to the present. | Editing three packages. |
 | What does CI run? | Both: the slow tier runs the same tests in real time, on real sockets. | Fake time alone. Work takes no time there, so it hides races with timers. |
 
-Each of 822 candidates ran once in a process of its own. 728 passed unchanged, and 13 used more than 3 s of CPU. 81 hung or failed, for these reasons:
+Each of 822 candidates ran once in a process of its own. 721 passed unchanged, and 13 used more than 3 s of CPU. 88 hung or failed, for these reasons:
 
 - the test pauses a node by holding a mutex, and a wait for a mutex stops fake time;
 - listeners take reports by UDP;
 - a helper dials a real socket, calls `t.Run`, or leaves a goroutine blocked.
 
 Those stay in real time. So do all that can reach a pause by mutex, though some passed, and all of `device`, whose tests hardly wait.
-In `client`, 326 tests in fake time took 97 CPU seconds and as long on the clock. In real time, its 400 tests took 518 CPU seconds and 2,376 s, summed over the tests.
+In `client`, 326 tests in fake time took 97 CPU seconds and as long on the clock, with their files in memory. In real time, its 400 tests took 518 CPU seconds and 2,376 s, summed over the tests.
 Most of that CPU was in 47 long tests, so fake time removes the waiting, and only the slow tier removes the work.
 
 Two mistakes showed only once whole packages ran:
@@ -36,7 +36,7 @@ Two mistakes showed only once whole packages ran:
 ## The slow tier
 
 A test moved if it mounts, runs a campaign, an attack or a search, or by itself took over two or three seconds of CPU or of idle waiting. Most tests of the command line moved too.
-They are marked with `skip.Slow`, not with a tag on their files, since files share helpers. No body of a test changed, and a list of all tests' names before and after each commit lost none.
+They are marked with `skip.Slow`, not with a tag on their files, since files share helpers. No assertion changed, and a list of all tests' names before and after each commit lost none.
 
 ## CI is still slow
 
