@@ -73,6 +73,7 @@ func TestAThiefCannotBlockHisDemotionByAppointingMany(t *testing.T) {
 
 // The thief keeps the keys of all his zones back, so each takes a while.
 func TestAThiefWithManyZonesLosesHisRightsBeforeTheirKeysAreReplaced(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testAThiefWithManyZonesLosesHisRightsBeforeTheirKeysAreReplaced)
 }
 

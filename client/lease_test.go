@@ -237,6 +237,7 @@ func testALargeDirectoryIsListedFromTheCache(t *testing.T) {
 }
 
 func TestASaveOutwaitsADeadHolderAndHoldsUpNoOther(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testASaveOutwaitsADeadHolderAndHoldsUpNoOther)
 }
 

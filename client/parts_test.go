@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // unlockingBefore returns a context in which a lock is released just before the update with a number, from 1.
@@ -23,6 +24,7 @@ func unlockingBefore(u user, lock *client.Lock, update int) context.Context {
 }
 
 func TestARemovalInPartsStopsWhenItsLockIsLost(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testARemovalInPartsStopsWhenItsLockIsLost)
 }
 

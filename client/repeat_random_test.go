@@ -304,6 +304,7 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 }
 
 func TestSavingAgainLosesNothingInRandomHistories(t *testing.T) {
+	skip.Slow(t)
 	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
 		if complaint := randomSplit(r).play(t); complaint != "" {
 			t.Error(complaint)
@@ -312,6 +313,7 @@ func TestSavingAgainLosesNothingInRandomHistories(t *testing.T) {
 }
 
 func TestSavingAgainLosesNothingInRandomHistoriesWhereAColleagueChangedNames(t *testing.T) {
+	skip.Slow(t)
 	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
 		h := randomSplit(r)
 		h.cut = withColleague(r, h.cut)

@@ -75,6 +75,7 @@ func TestSavingAgainLeavesNoNameEmptyUnderAFullQuota(t *testing.T) {
 
 // The old version is safe under its new name, but a copy of it has no more room than its successor.
 func TestSavingAgainLeavesNoRenamedFilesNameEmptyUnderAFullQuota(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	for _, test := range []struct {
 		common, cut, want string

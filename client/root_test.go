@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // withKeys returns the client with just these root keys at hand, which may be none.
@@ -153,6 +154,7 @@ func testAnAdministratorsKeyAloneTakesNoStepThatNeedsARootKey(t *testing.T) {
 }
 
 func TestAWrongKeyOrRequestChangesNothing(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testAWrongKeyOrRequestChangesNothing)
 }
 

@@ -20,6 +20,7 @@ import (
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/sys/dial"
@@ -248,6 +249,7 @@ func testNoBlockIsReusedAcrossARotation(t *testing.T) {
 }
 
 func TestAnInterruptedUploadGoesOnInTheNextRun(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testAnInterruptedUploadGoesOnInTheNextRun)
 }
 

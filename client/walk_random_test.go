@@ -14,12 +14,14 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var walkSeeds = flag.Uint64("walk-seeds", 20, "trees in the random test of walkers")
 
 // A walker and a colleague change a leased tree at random. Even seeds have a partial lease, as the colleague has just written the tree.
 func TestAWalkerShowsEveryChangeUnderItsLease(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testAWalkerShowsEveryChangeUnderItsLease)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func (u user) visit(path string) client.Info {
@@ -44,6 +45,7 @@ func testAWalkersFirstReadBringsALeaseAndItsFirstMissTheTree(t *testing.T) {
 }
 
 func TestAWalkerKeepsALeaseBesideAWriterAndSeesEverySave(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testAWalkerKeepsALeaseBesideAWriterAndSeesEverySave)
 }
 

@@ -2,12 +2,15 @@ package main
 
 import (
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 const purgeAndRestore = `forkguard dev up c --nodes 1; echo secret | bob put - /leak
 	alice snapshot add kept; bob rm /leak;` + backUp + "alice purge --yes /leak;" + restore
 
 func TestAResumeSaysThatAPurgeMustBeRepeated(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(purgeAndRestore)
 	s.exits(0, "alice resume --drop-purges $(alice resume)", "Recovered", "forkguard purge PATH")
@@ -16,6 +19,7 @@ func TestAResumeSaysThatAPurgeMustBeRepeated(t *testing.T) {
 }
 
 func TestARestoreFromABackupUndoesNoPurge(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(purgeAndRestore)
 	s.exits(1, "alice resume $(alice resume)", "--repeat-purges", "--drop-purges")
@@ -37,6 +41,7 @@ func TestRepeatingAPurgeSparesAndNamesAPresentFile(t *testing.T) {
 }
 
 func TestCommandsGoOnPastAHiddenSymlink(t *testing.T) {
+	skip.Slow(t)
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; mkdir tree; echo x >tree/code; ln -s code tree/keys; alice put -r tree /app
 		alice snapshot add old; alice rm /app/keys; alice mkdir /app/keys; alice rule set /app/keys --writers alice --protected`)

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // An inode is what names share in a file system of the usual kind.
@@ -124,6 +125,7 @@ func (w *world) countRecords() (count int) {
 }
 
 func TestHardLinksAgreeWithInodes(t *testing.T) {
+	skip.Slow(t)
 	actions := []format.Action{
 		format.WriteFile, format.WriteSymlink, format.MakeDir, format.MakeDir, format.Remove, format.RemoveTree,
 		format.HardLink, format.HardLink, format.HardLink, format.HardLink, format.Rename, format.Rename, format.Rename,
@@ -230,6 +232,7 @@ func TestARenameTakesNoLinkUnderAnotherRuleFromTheSecondVersionOn(t *testing.T) 
 }
 
 func TestAFileHasAtMostMaxNames(t *testing.T) {
+	skip.Slow(t)
 	w := newWorld(t)
 	w.expect(format.OK, w.update(1, mkdir("d"), fx.Write("f", 1)))
 	for i := range format.MaxNames - 1 {
@@ -353,6 +356,7 @@ func buriedWorld(t *testing.T) (w *world, deep string) {
 }
 
 func TestOneNameCanBeRemovedHoweverFarTheOthersAre(t *testing.T) {
+	skip.Slow(t)
 	w, deep := buriedWorld(t)
 	w.expect(format.OK, w.update(2, fx.Do(format.Remove, "p/f")))
 	w.expect(format.OK, w.update(2, fx.Write("p/f", 2)))
@@ -372,6 +376,7 @@ func TestOneNameCanBeRemovedHoweverFarTheOthersAre(t *testing.T) {
 }
 
 func TestAFalseRegistryStrikesNoNameInAProtectedDirectory(t *testing.T) {
+	skip.Slow(t)
 	honest, deep := buriedWorld(t)
 	lie := *honest
 	lie.expect(format.OK, lie.update(2, fx.Do(format.Remove, deep+"/0")))

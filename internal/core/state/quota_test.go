@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // An amount is a usage or a limit.
@@ -105,6 +106,7 @@ func randomQuotaChange(r *rand.Rand) format.Change {
 }
 
 func TestCountersAgreeWithTheTreeAndStayWithinTheirLimits(t *testing.T) {
+	skip.Slow(t)
 	outcomes := map[format.Status]int{}
 	for seed := range seeded.Seeds(t, 12) {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -204,6 +206,7 @@ func TestNoSizesMakeACountWrapAround(t *testing.T) {
 }
 
 func TestAFileThatLosesANameOutOfReachOfItsOthersCountsWhereThoseAre(t *testing.T) {
+	skip.Slow(t)
 	w, deep := buriedWorld(t)
 	w.expect(format.OK, w.update(1, fx.Move("p/own", "own")))
 	deep = strings.TrimPrefix(deep, "p/")

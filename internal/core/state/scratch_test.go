@@ -8,6 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestOnlyARuleMakesContentsScratch(t *testing.T) {
@@ -56,6 +57,7 @@ func TestOnlyARuleMakesContentsScratch(t *testing.T) {
 }
 
 func TestALargeTreeCeasesToBeScratchInParts(t *testing.T) {
+	skip.Slow(t)
 	team := fx.NewPresentTeam(0, 1)
 	w := &world{&state.State{Policy: team.Policy}, t, state.Genesis(team.Policy)}
 	setRule := func(r format.Rule) order {

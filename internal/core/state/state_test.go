@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var team = fx.NewTeam(0, 1, 2)
@@ -114,6 +115,7 @@ func (w *world) expect(want format.Status, o order) {
 }
 
 func TestApplyAgreesWithTheModel(t *testing.T) {
+	skip.Slow(t)
 	rapid.Check(t, func(t *rapid.T) {
 		n := func(limit int) int { return int(rapid.Uint64().Draw(t, "") * 0x9e3779b97f4a7c15 >> 40 % uint64(limit)) }
 		w, model := newWorld(t), fx.Model{}

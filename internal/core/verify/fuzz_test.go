@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
@@ -86,6 +87,7 @@ func (x *trial) try(t *testing.T, s scene, data []byte) bool {
 }
 
 func TestNoChangedBitChangesTheMeaning(t *testing.T) {
+	skip.Slow(t)
 	s, list := trials(t)
 	for n, x := range list {
 		if !x.try(t, s, x.reply) {

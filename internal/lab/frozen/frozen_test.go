@@ -34,6 +34,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/node"
 )
@@ -132,6 +133,7 @@ func lockLong(ctx context.Context, c *client.Client) error {
 }
 
 func TestFrozenDataStaysReadable(t *testing.T) {
+	skip.Slow(t)
 	if *freeze != "" {
 		write(t, t.Context(), filepath.Join("testdata", *freeze+".tar.gz"))
 	}

@@ -384,6 +384,7 @@ func testANodeThatIsBehindDeniesNothing(t *testing.T) {
 }
 
 func TestUploadsOfManyClientsShareOneBound(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testUploadsOfManyClientsShareOneBound)
 }
 

@@ -22,6 +22,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
@@ -61,6 +62,7 @@ func outlast(t *testing.T, ctx context.Context, c *inproc.Cluster) {
 }
 
 func TestOldVersionsGoAndSnapshotsStay(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testOldVersionsGoAndSnapshotsStay)
 }
 

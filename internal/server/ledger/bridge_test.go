@@ -5,6 +5,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
@@ -20,6 +21,7 @@ func (c *cooler) loseWarmEpochs(numbers ...uint64) {
 }
 
 func TestLostEpochsExpireBesideAColdSnapshot(t *testing.T) {
+	skip.Slow(t)
 	seeds(t, 8, func(w *wanderer) {
 		c := newCooler(w)
 		c.work(false)

@@ -18,6 +18,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/ledger/catchup"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
@@ -159,6 +160,7 @@ func seeds(t *testing.T, count uint64, test func(*wanderer)) {
 
 // Again and again, the server goes on with a new ledger, and works and prunes before that has its history.
 func TestANewLedgerKeepsWhatIsRetained(t *testing.T) {
+	skip.Slow(t)
 	seeds(t, 12, func(w *wanderer) {
 		for range 12 {
 			w.wander(1+w.rand.IntN(30), true)
@@ -172,6 +174,7 @@ func TestANewLedgerKeepsWhatIsRetained(t *testing.T) {
 // Another ledger is away for random times, so that it follows or leaps, and often has yet to fetch what its last leap
 // left out. Its sources fail now and then, and it prunes whatever it has.
 func TestALedgerThatKeepsFallingBehindKeepsWhatIsRetained(t *testing.T) {
+	skip.Slow(t)
 	seeds(t, 24, func(w *wanderer) {
 		away := store.Options{Dir: "away", FS: vfs.NewMem()}
 		unreliable := giverFunc(func(out io.Writer, r *catchup.Request) error {
@@ -381,6 +384,7 @@ func TestALedgerOfAnotherHistoryIsToldSoAndLeftAsItIs(t *testing.T) {
 
 // The first source is of another history with as many epochs and amendments, or garbles each answer.
 func TestNothingIsTakenThatDoesNotMatchTheHead(t *testing.T) {
+	skip.Slow(t)
 	a, other := newAging(t), newAging(t)
 	for _, each := range []*aging{a, other, a, other} {
 		each.save(fx.Update(each.client.Policy, fx.Do(format.MakeDir, fmt.Sprint(each.Size())), each.write(fmt.Sprint(each.Size(), "/f"))), 0)

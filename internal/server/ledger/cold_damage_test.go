@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The only node has no other source than its damaged ledger and its blocks.
 func TestColdHistoryMakesUpForDamageToTheOnlyLedger(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	c := newCooler(newWanderer(t, 0))
 	old := c.update(c.write("old"))

@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/ledger/archive"
@@ -167,6 +168,7 @@ func (c *cooler) checkBlocks(files map[format.Hash]bool) {
 
 // The ledger is replaced now and then, so that runs begin between its checkpoints. Or it loses its undo logs, like one of an earlier version.
 func TestColdHistoryGivesTheSameAnswers(t *testing.T) {
+	skip.Slow(t)
 	seeds(t, 8, func(w *wanderer) {
 		c := newCooler(w)
 		for range 3 {
@@ -192,6 +194,7 @@ func TestColdHistoryGivesTheSameAnswers(t *testing.T) {
 
 // Another node has made the run, so the chain ends between two checkpoints of this one.
 func TestARunMayEndAnywhere(t *testing.T) {
+	skip.Slow(t)
 	seeds(t, 8, func(w *wanderer) {
 		c := newCooler(w)
 		for range 10 {
@@ -214,6 +217,7 @@ func TestARunMayEndAnywhere(t *testing.T) {
 }
 
 func TestASnapshotOfAColdStateOutlastsItsNeighbours(t *testing.T) {
+	skip.Slow(t)
 	seeds(t, 4, func(w *wanderer) {
 		c := newCooler(w)
 		for round := range 20 {

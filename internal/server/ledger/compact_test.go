@@ -7,10 +7,12 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 func TestExpiredHistoryLeavesTheDisk(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("it writes 150 MB")
 	}

@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/abuse"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/ledger/apply"
 )
@@ -64,6 +65,7 @@ func allocatedBy(do func()) uint64 {
 }
 
 func TestACostlyUpdateIsRefusedAndCanBeReplayed(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("it builds millions of nodes")
 	}

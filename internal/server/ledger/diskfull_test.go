@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
@@ -46,6 +47,7 @@ type readerFunc func([]byte) (int, error)
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
 func TestWritesThatFindNoRoomWaitForIt(t *testing.T) {
+	skip.Slow(t)
 	s := newStory(t)
 	for range 5 {
 		s.Order(nil)

@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
@@ -16,6 +17,7 @@ import (
 // and emptied. Each kept state must read the same from disk, and exactly its
 // blocks and those of later ones must be live.
 func TestLargeDirectoriesKeepTheirPast(t *testing.T) {
+	skip.Slow(t)
 	for seed := range seeded.Seeds(t, 3) {
 		if seed > 0 && testing.Short() {
 			break

@@ -21,6 +21,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/ledger/archive"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
@@ -122,6 +123,7 @@ func (s *story) review(r *rand.Rand) {
 }
 
 func TestEveryOldStateSurvivesRestarts(t *testing.T) {
+	skip.Slow(t)
 	for seed := range seeded.Seeds(t, 12) {
 		if testing.Short() && seed > 1 {
 			break

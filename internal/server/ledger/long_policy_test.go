@@ -8,6 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/reply"
@@ -27,6 +28,7 @@ func (s *story) amendBeyondAFrame() *reply.Vouched {
 }
 
 func TestADeviceCatchesUpOnMoreAmendmentsThanAFrameHolds(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("it hashes hundreds of megabytes")
 	}
@@ -46,6 +48,7 @@ func TestADeviceCatchesUpOnMoreAmendmentsThanAFrameHolds(t *testing.T) {
 
 // The device asks the archive for them: see TestADeviceJoinsAfterMoreAmendmentsHaveExpiredThanAFrameHolds.
 func TestADeviceCatchesUpOnMoreExpiredAmendmentsThanAFrameHolds(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("it hashes hundreds of megabytes")
 	}

@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/tree"
 )
@@ -62,6 +63,7 @@ func TestAStartReadsOnlyWhatHasChangedSinceTheLastFlush(t *testing.T) {
 
 // The client checks every epoch, and every start is checked against its header. None may give up the pages.
 func TestAPagedTreeStaysWholeThroughFlushesAndRestarts(t *testing.T) {
+	skip.Slow(t)
 	for seed := range seeded.Seeds(t, 3) {
 		a, r := newPaged(t, nothing), rand.New(rand.NewPCG(seed, 3))
 		var warnings bytes.Buffer

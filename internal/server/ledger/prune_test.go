@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
@@ -112,6 +113,7 @@ func (a *aging) randomChange(r *rand.Rand) format.Change {
 }
 
 func TestPruningKeepsWhatIsRetained(t *testing.T) {
+	skip.Slow(t)
 	for seed := range seeded.Seeds(t, 12) {
 		if seed > 1 && testing.Short() {
 			break

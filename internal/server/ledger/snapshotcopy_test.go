@@ -8,12 +8,14 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
 // Snapshots of warm states come and go. In the end all of cold history is lost.
 func TestSnapshotsAndSweepsOutlastAllOfColdHistory(t *testing.T) {
+	skip.Slow(t)
 	seeds(t, 8, func(w *wanderer) {
 		c := newCooler(w)
 		for range 12 {
@@ -37,6 +39,7 @@ func TestSnapshotsAndSweepsOutlastAllOfColdHistory(t *testing.T) {
 }
 
 func TestSnapshotsOfColdStatesOutlastAllOfColdHistory(t *testing.T) {
+	skip.Slow(t)
 	seeds(t, 8, func(w *wanderer) {
 		w.Options.HasRoomForSpares = func() bool { return true }
 		c := newCooler(w)

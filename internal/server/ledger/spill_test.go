@@ -9,9 +9,11 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestALargeLayerIsNotHeldInOneBatch(t *testing.T) {
+	skip.Slow(t)
 	if testing.Short() {
 		t.Skip("it makes a large directory")
 	}

@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
@@ -25,6 +26,7 @@ import (
 
 // No earlier state can be read without the cold history that the cluster loses here.
 func TestABackupThatLacksColdHistoryKeepsTheWholeOne(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testABackupThatLacksColdHistoryKeepsTheWholeOne)
 }
 
@@ -34,6 +36,7 @@ func testABackupThatLacksColdHistoryKeepsTheWholeOne(t *testing.T) {
 }
 
 func TestABackupThatLacksTheFirstWarmStateKeepsTheWholeOne(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testABackupThatLacksTheFirstWarmStateKeepsTheWholeOne)
 }
 
@@ -79,6 +82,7 @@ func checkWholeBackupOutlasts(t *testing.T, lose func(*coldCluster, *format.Gene
 }
 
 func TestUnvouchedHistoryExpiresBesideAColdSnapshot(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testUnvouchedHistoryExpiresBesideAColdSnapshot)
 }
 

@@ -16,6 +16,7 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/blocks"
 	"forkguard.dev/forkguard/internal/server/node"
@@ -79,6 +80,7 @@ func (c *coldCluster) backupJob() *backup.Job {
 }
 
 func TestColdHistoryOutlastsEveryDisk(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testColdHistoryOutlastsEveryDisk)
 }
 
@@ -127,6 +129,7 @@ func testABackupHoldsColdHistory(t *testing.T) {
 }
 
 func TestLostColdHistoryIsReportedAndStopsNoWork(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testLostColdHistoryIsReportedAndStopsNoWork)
 }
 

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestAPurgeErasesWhatItFindsBesideLostHistory(t *testing.T) {
@@ -45,6 +46,7 @@ func (c *coldCluster) restartWarmFor(d time.Duration) {
 }
 
 func TestALostBlockOfColdHistoryLeavesSnapshotsReadable(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testALostBlockOfColdHistoryLeavesSnapshotsReadable)
 }
 
@@ -73,6 +75,7 @@ func testALostBlockOfColdHistoryLeavesSnapshotsReadable(t *testing.T) {
 }
 
 func TestASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testASnapshotOfAStateThatWasColdAlreadyOutlastsAllColdBlocks)
 }
 

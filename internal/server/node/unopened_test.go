@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 )
@@ -24,6 +25,7 @@ import (
 // The history that made two directories has expired, and the log has lost its start. Two nodes
 // each have a bad bit in another of the directories, so that neither ledger opens. The third has a new disk.
 func TestLedgersThatDoNotOpenAreMadeWholeFromEachOther(t *testing.T) {
+	skip.Slow(t)
 	faketime.Test(t, testLedgersThatDoNotOpenAreMadeWholeFromEachOther)
 }
 

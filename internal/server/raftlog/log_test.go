@@ -16,6 +16,7 @@ import (
 )
 
 func TestEveryNodeSavesAndAllRestartAtOnce(t *testing.T) {
+	skip.Slow(t)
 	for _, size := range []int{1, 2, 3, 7} {
 		faketime.Run(t, fmt.Sprint(size), func(t *testing.T) {
 			faketime.Parallel(t)
@@ -155,7 +156,10 @@ func testGrowFromOneAndDrain(t *testing.T) {
 	c.nodes[6].save(5, 100)
 }
 
-func TestDeadVotersAreReplaced(t *testing.T) { faketime.Test(t, testDeadVotersAreReplaced) }
+func TestDeadVotersAreReplaced(t *testing.T) {
+	skip.Slow(t)
+	faketime.Test(t, testDeadVotersAreReplaced)
+}
 
 func testDeadVotersAreReplaced(t *testing.T) {
 	faketime.Parallel(t)

@@ -21,6 +21,7 @@ func (c *cluster) stop(n *testNode) {
 }
 
 func TestOneOfThreeRestartsWhileAnotherIsDown(t *testing.T) {
+	skip.Slow(t)
 	for _, leads := range []bool{false, true} {
 		for _, fault := range diskFaults[:2] {
 			t.Run(fmt.Sprint(fault.name, " ", leads), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // amendAsThief orders an amendment with a key that the servers hold, and reports whether it applied.
@@ -133,7 +134,10 @@ func testAMadeUpVectorAndALongLineageHideNoFork(t *testing.T) {
 	w.wantOneAlarm("laptop", "bob", w.main, bobs)
 }
 
-func TestALongVectorHidesNoFork(t *testing.T) { faketime.Test(t, testALongVectorHidesNoFork) }
+func TestALongVectorHidesNoFork(t *testing.T) {
+	skip.Slow(t)
+	faketime.Test(t, testALongVectorHidesNoFork)
+}
 
 func testALongVectorHidesNoFork(t *testing.T) {
 	if testing.Short() {
