@@ -342,6 +342,7 @@ func (d *Device) Close(ctx context.Context) error {
 	d.halt(ErrClosed)
 	d.timer.Stop()
 	d.evidence.saveVouches()
+	d.trail.close()
 	d.mu.Unlock()
 	d.stop()
 	d.history.archive.drop(nil)

@@ -34,9 +34,16 @@ func (d *core) keepTrail(from *format.Checkpoint, parts []verify.Subtree) {
 	}
 }
 
-// A trailWriter is guarded by the device's mutex. It keeps no file open, since a process may have thousands of devices.
+// A process may have thousands of devices, and few descriptors. So only this many trails keep their files
+// open. The others open them for each write, which adds about 1% to the CPU that an operation takes.
+const maxOpenTrails = 1024
+
+var openTrails = make(chan struct{}, maxOpenTrails)
+
+// A trailWriter is guarded by the device's mutex.
 type trailWriter struct {
 	dir   string
+	file  *os.File       // if it is kept open
 	path  string         // of the file, once the next two are known
 	cells int            // in the file
 	last  verify.Subtree // its last cell
@@ -58,7 +65,7 @@ func (w *trailWriter) add(head *format.Checkpoint, parts []verify.Subtree) error
 	for _, part := range parts {
 		data = appendCell(data, part)
 	}
-	if err := writeFileAt(w.path, data, int64(w.cells*cellSize)); err != nil {
+	if err := w.writeAt(data, int64(w.cells*cellSize)); err != nil {
 		if os.IsNotExist(err) {
 			w.path = ""
 		}
@@ -69,9 +76,13 @@ func (w *trailWriter) add(head *format.Checkpoint, parts []verify.Subtree) error
 	return nil
 }
 
-// writeFileAt runs for most replies, so it does without an os.File, which takes five more system calls.
-func writeFileAt(path string, data []byte, offset int64) error {
-	fd, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CLOEXEC, 0)
+// writeAt runs for most replies, so it makes no new os.File, which takes five more system calls.
+func (w *trailWriter) writeAt(data []byte, offset int64) error {
+	if w.file != nil {
+		_, err := w.file.WriteAt(data, offset)
+		return err
+	}
+	fd, err := syscall.Open(w.path, syscall.O_WRONLY|syscall.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
@@ -93,7 +104,7 @@ func (w *trailWriter) makeRoom() error {
 	if w.cells < fileCells {
 		return nil
 	}
-	w.path = ""
+	w.close()
 	if err := os.Rename(filepath.Join(w.dir, trailFile), filepath.Join(w.dir, oldTrailFile)); err != nil {
 		return err
 	}
@@ -106,9 +117,9 @@ func (w *trailWriter) findEnd() error {
 	if err != nil {
 		return err
 	}
-	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
+		file.Close()
 		return err
 	}
 	*w = trailWriter{dir: w.dir, path: file.Name(), cells: int(info.Size()) / cellSize}
@@ -116,7 +127,21 @@ func (w *trailWriter) findEnd() error {
 	if _, err := file.ReadAt(last, int64((w.cells-1)*cellSize)); err == nil {
 		w.last = cellAt(last)
 	}
-	return nil
+	select {
+	case openTrails <- struct{}{}:
+		w.file = file
+		return nil
+	default:
+		return file.Close()
+	}
+}
+
+func (w *trailWriter) close() {
+	if w.file != nil {
+		w.file.Close()
+		<-openTrails
+	}
+	*w = trailWriter{dir: w.dir}
 }
 
 func appendCell(data []byte, s verify.Subtree) []byte {

@@ -20,6 +20,7 @@ type walker struct {
 func newWalker(t *testing.T) *walker {
 	w := &walker{core: newDevice(Config{Dir: t.TempDir()}).core, t: t}
 	w.verifier = verify.Client{Key: fx.Key("walker"), KeptTrails: w.keptTrails}
+	t.Cleanup(w.trail.close)
 	return w
 }
 
@@ -40,7 +41,7 @@ func (w *walker) walk(epochs int) format.Head {
 }
 
 func (w *walker) restart() {
-	w.trail = trailWriter{dir: w.config.Dir}
+	w.trail.close()
 }
 
 func (w *walker) shows(h format.Head) bool {
