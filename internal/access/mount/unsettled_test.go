@@ -15,6 +15,12 @@ import (
 
 // The kernel asks for no size before a read that ends within the size that it has.
 func TestAReadThatAsksForNoSizeGetsNoAppendByFlagThatMovesLater(t *testing.T) {
+	t.Run("AIO", func(t *testing.T) { readBesideAnAppendByFlag(t, false) })
+	t.Run("pwritev2", func(t *testing.T) { readBesideAnAppendByFlag(t, true) })
+}
+
+// If the mount can see the flag, it treats the write as any append, and so may save it before the other machine's.
+func readBesideAnAppendByFlag(t *testing.T, isFlagVisible bool) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	page := os.Getpagesize()
 	for name, c := range map[string]struct {
@@ -38,7 +44,11 @@ func TestAReadThatAsksForNoSizeGetsNoAppendByFlagThatMovesLater(t *testing.T) {
 				reader = open(t, a+"/"+name, c.reader)
 				wantContent(t, reader, old)
 			}
-			check(t, appendByFlag(writer, ours))
+			if isFlagVisible {
+				check(t, appendByFlag(writer, ours))
+			} else {
+				check(t, submitWrite(t, writer, ours, 0, unix.RWF_APPEND))
+			}
 			if c.opensLate {
 				reader = open(t, a+"/"+name, c.reader)
 			}
@@ -47,8 +57,12 @@ func TestAReadThatAsksForNoSizeGetsNoAppendByFlagThatMovesLater(t *testing.T) {
 			_, err := reader.ReadAt(got, 0)
 			check(t, err)
 			check(t, writer.Close())
-			wantFile(t, b+"/"+name, old+theirs+ours)
-			if !strings.HasPrefix(old+theirs+ours, string(got)) {
+			want := old + theirs + ours
+			if isFlagVisible && string(got) == old+ours {
+				want = old + ours + theirs
+			}
+			wantFile(t, b+"/"+name, want)
+			if !strings.HasPrefix(want, string(got)) {
 				t.Errorf("after the old bytes the reader got %.20q", got[c.old:])
 			}
 		})
