@@ -13,14 +13,12 @@ type KeyBreak struct {
 	// of this zone or, if it has just been Inherited, of the one above. It is 0 once the break is finished.
 	Unfinished bool
 	Former     KeyID
-	// Retagged says that Tags is a new key, to which the entries are moved.
-	Retagged bool
 }
 
 func (b *KeyBreak) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Since)
 	b.Tags.Code(c)
-	c.Flags(&b.Inherited, &b.Unfinished, &b.Retagged)
+	c.Flags(&b.Inherited, &b.Unfinished)
 	if b.Unfinished {
 		codec.Uint(c, &b.Former)
 	}

@@ -119,7 +119,7 @@ func NewZoneWithBreak(fs format.Hash, keys []format.ZoneKey, b *format.KeyBreak,
 // since a stolen key can name any other in a break.
 func (set Set) TagKey(fs format.Hash, keys []format.ZoneKey, zone format.RuleID, b *format.KeyBreak) (Secret, bool) {
 	first := &keys[slices.IndexFunc(keys, func(key format.ZoneKey) bool { return key.Zone == zone })]
-	if s, isKnown := set[first.Check]; isKnown && (b == nil || !b.Inherited && !b.Retagged) {
+	if s, isKnown := set[first.Check]; isKnown && (b == nil || !b.Inherited) {
 		return Secret(newKeySet(fs, first, s).derive("tags", keySize)), true
 	}
 	if b == nil {
