@@ -89,6 +89,7 @@ func (d *draft) edits() *format.Edits {
 		Nodes: changed(p.Nodes, d.Nodes), Groups: changed(p.Groups, d.Groups), Users: changed(p.Users, d.Users),
 		Devices: changed(p.Devices, d.Devices), Rules: changed(p.Rules, d.Rules), Keys: d.Keys[len(p.Keys):],
 		Snapshots: changed(p.Snapshots, d.Snapshots), Quotas: changed(p.Quotas, d.Quotas), Purged: d.newlyPurged, Barred: d.barring,
+		Retags: d.Retags[len(p.Retags):],
 	}
 	if d.Settings != p.Settings {
 		e.Settings = &d.Settings
@@ -260,13 +261,13 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 	return saved.Result.Status, err
 }
 
-// takesAccess reports whether edits revoke a device, replace the keys of a zone, or
+// takesAccess reports whether edits revoke a device, replace the keys or tags of a zone, or
 // make a zone that is not for everyone.
 func takesAccess(e *format.Edits, p *state.Policy) bool {
 	isNewlyPrivate := func(r format.Rule) bool {
 		return int(r.ID) >= len(p.Rules) && r.Readers != nil && !r.Readers.Everyone
 	}
-	return slices.ContainsFunc(e.Devices, func(d format.Device) bool { return d.Revoked }) ||
+	return len(e.Retags) > 0 || slices.ContainsFunc(e.Devices, func(d format.Device) bool { return d.Revoked }) ||
 		slices.ContainsFunc(e.Keys, func(k format.ZoneKey) bool { return int(k.Zone) < len(p.Rules) }) ||
 		slices.ContainsFunc(e.Rules, isNewlyPrivate)
 }

@@ -106,6 +106,9 @@ func (k *keyring) checkEscrow(ctx context.Context, zone *secret.Zone) error {
 	if zone == secret.Keyless() { // a token's maker has checked the zones on its way
 		return nil
 	}
+	if !zone.LeadsToTags() {
+		return fmt.Errorf("%w: its newest key does not lead to that of its tags, so an administrator must revoke the device that made it", ErrKeptBack)
+	}
 	p := k.device.KnownPolicy()
 	newest := zone.Newest()
 	k.mu.Lock()

@@ -69,7 +69,18 @@ func (d *draft) withTagKey(known secret.Set, zone *format.Rule, earlier []secret
 		mended.Tags = tagKey.Check()
 		zone.Break = &mended
 	}
-	return append(earlier, tagKey)
+	return append(earlier, d.tagKeys(known, zone, tagKey)...)
+}
+
+// tagKeys returns a zone's first key of its tags, and that of its last Retag, which leads to those between.
+func (d *draft) tagKeys(known secret.Set, zone *format.Rule, first secret.Secret) []secret.Secret {
+	keys := []secret.Secret{first}
+	for last := d.before.LastRetag(zone); last > 0; last = d.before.Retags[last-1].Follows {
+		if key, isKnown := known.RetagKey(&d.before.Retags[last-1]); isKnown { // or else a stolen key has kept it back
+			return append(keys, key)
+		}
+	}
+	return keys
 }
 
 // breakChain gives a zone a key that leads to no earlier one. A directory
@@ -80,19 +91,24 @@ func (d *draft) breakChain(known secret.Set, zone *format.Rule, readers []*forma
 		return errNotGranted
 	}
 	former := d.NewestKey(zone.ID).ID
-	begin := func(r *format.Rule, isInherited bool, readers []*format.Device) error {
-		r.Break = &format.KeyBreak{Since: format.KeyID(len(d.Keys)), Tags: tagKey.Check(), Inherited: isInherited, Unfinished: true, Former: former}
-		return d.newKey(r.ID, []secret.Secret{tagKey}, readers)
+	tagKeys := d.tagKeys(known, zone, tagKey)
+	begin := func(r *format.Rule, b format.KeyBreak, readers []*format.Device) error {
+		b.Since, b.Tags, b.Unfinished, b.Former = format.KeyID(len(d.Keys)), tagKey.Check(), true, former
+		r.Break = &b
+		return d.newKey(r.ID, tagKeys, readers)
 	}
 	for i, before := range d.before.Rules {
 		if heir := &d.Rules[i]; before.Readers == nil && heir.Readers != nil {
 			readers, _, _ := d.readersOf(heir)
-			if err := begin(heir, true, readers); err != nil {
+			if err := begin(heir, format.KeyBreak{Inherited: true, Retag: d.before.LastRetag(zone)}, readers); err != nil {
 				return err
 			}
 		}
 	}
-	return begin(zone, zone.InheritsTags(), readers)
+	if zone.Break == nil {
+		return begin(zone, format.KeyBreak{}, readers)
+	}
+	return begin(zone, *zone.Break, readers)
 }
 
 // keysForOld returns keys that decrypt an old version of the entry at a path, which may be from before a break.

@@ -69,6 +69,9 @@ func (k *keyring) held(key *format.ZoneKey) *secret.Zone {
 // zone returns the keys of a zone, as of a policy or a later one.
 func (k *keyring) zone(ctx context.Context, p *state.Policy, zone *format.Rule) (*secret.Zone, error) {
 	keys, err := k.chainTo(ctx, p, p.NewestKey(zone.ID))
+	if err == nil {
+		keys, err = keys.Retagged(p.Retags, p.LastRetag(zone))
+	}
 	if err != nil || !zone.IsUnfinished() {
 		return keys, err
 	}

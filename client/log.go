@@ -112,7 +112,7 @@ func (l *Log) Each(ctx context.Context, visit func(Version) bool) error {
 }
 
 // eachEra goes back through the eras in which the path had different tags. One begins
-// whenever a directory on the way gets readers of its own, or loses them.
+// whenever a directory on the way gets readers of its own, loses them, or has a Retag.
 func (l *Log) eachEra(ctx context.Context, era answer, visit func(Version) bool) error {
 	depth := len(era.tags)
 	isReadable := true
@@ -138,7 +138,7 @@ func (l *Log) eachEra(ctx context.Context, era answer, visit func(Version) bool)
 		}
 		era.epoch = began + 1 // the amendment's own epoch can hold changes under both tags
 		if isReadable && slices.Equal(era.tags, at.tags) {
-			era.epoch = began // an inherited zone has ended
+			era.epoch = began // it has kept its tags
 		}
 		isReadable = err == nil
 		policy = before
@@ -147,7 +147,7 @@ func (l *Log) eachEra(ctx context.Context, era answer, visit func(Version) bool)
 	}
 }
 
-// lastChangeOfTags finds the last amendment up to p that began or ended a zone on the way to an
+// lastChangeOfTags finds the last amendment up to p that began, retagged or ended a zone on the way to an
 // entry of some depth, of which tags is the start. It returns that amendment's epoch and the
 // policy before it, or 0 and nil if there is none.
 func (c *Client) lastChangeOfTags(ctx context.Context, p *state.Policy, tags format.Path, depth int) (epoch uint64, before *state.Policy, err error) {
@@ -169,6 +169,9 @@ func (c *Client) lastChangeOfTags(ctx context.Context, p *state.Policy, tags for
 				last = i
 			}
 			seen[r.ID] = true
+		}
+		if slices.ContainsFunc(a.Retags, func(r format.Retag) bool { return isOnTheWay(p.Rules[p.Keys[r.Key].Zone]) }) {
+			last = i
 		}
 	}
 	if last == 0 {

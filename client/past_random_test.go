@@ -68,7 +68,7 @@ func TestThePastUnderRandomRules(t *testing.T) {
 			for _, dir := range pastDirs {
 				m.apply(client.Mkdir(dir, none))
 			}
-			steps := []func(){m.write, m.write, m.write, m.write, m.move, m.move, m.move, m.changeRule, m.makePrivate, m.changeQuota, m.snapshot, m.restore, m.purge}
+			steps := []func(){m.write, m.write, m.write, m.write, m.move, m.move, m.move, m.changeRule, m.makePrivate, m.loseReader, m.changeQuota, m.snapshot, m.restore, m.purge}
 			const length = 90
 			expiry := m.IntN(length)
 			for i := range length {
@@ -185,6 +185,23 @@ func (m *pastModel) makePrivate() {
 			m.is(err, client.ErrPermission)
 		}
 	}
+}
+
+// loseReader gives other tags to the names that a private directory lacks at the moment.
+func (m *pastModel) loseReader() {
+	rule := m.rules[m.dir()]
+	if rule.Readers == nil {
+		return
+	}
+	m.t.Log("lose a reader", rule.Path)
+	wider := rule
+	wider.Readers = who("alice", "carol")
+	m.ok(m.SetRule(m.ctx, wider))
+	m.ok(m.SetRule(m.ctx, rule))
+	if after := m.readTree(); !maps.Equal(after, m.now) {
+		m.t.Fatalf("the tree is %v, and was %v", after, m.now)
+	}
+	m.checkSnapshots()
 }
 
 func (m *pastModel) changeQuota() {

@@ -372,9 +372,11 @@ func (c *Client) AddToGroup(ctx context.Context, group string, users ...string) 
 }
 
 // RemoveFromGroup takes users out of a group. A zone that they could read only
-// through it gets a new key. For administrators.
+// through it gets a new key, and new tags for its new names. For administrators.
 func (c *Client) RemoveFromGroup(ctx context.Context, group string, users ...string) error {
-	return c.editAsAdmin(ctx, "remove from group", group, func(d *draft) error {
+	const op = "remove from group"
+	var zones []format.RuleID
+	err := c.editAsAdmin(ctx, op, group, func(d *draft) error {
 		id, err := d.group(group)
 		if err != nil {
 			return err
@@ -386,6 +388,16 @@ func (c *Client) RemoveFromGroup(ctx context.Context, group string, users ...str
 			}
 			u.Groups = without(u.Groups, id)
 		}
+		zones = nil
+		for _, r := range d.Rules {
+			if r.Readers != nil && slices.Contains(r.Readers.Groups, id) {
+				zones = append(zones, r.ID)
+			}
+		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return c.hideNewNames(ctx, op, group, zones...)
 }

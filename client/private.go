@@ -92,7 +92,7 @@ func (c *Client) finishHiding(ctx context.Context, dir string, hasBegun bool) (*
 	if err := c.finishBreaks(ctx); err != nil {
 		return nil, fail("hide the past of", dir, fmt.Errorf("it has its readers, but that is not finished until it is repeated: %w", err))
 	}
-	return hiddenPast(c.device.KnownPolicy(), dir, at.tags), nil
+	return hiddenPast(c.device.KnownPolicy(), dir, at.tags), c.hideNewNames(ctx, "set rule", dir, p.Zone(at.tags).ID)
 }
 
 func hiddenPast(p *state.Policy, dir string, tags format.Path) *HiddenPast {

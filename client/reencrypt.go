@@ -50,7 +50,9 @@ func (c *Client) finishBreaks(ctx context.Context) error {
 		err = c.editAsAdmin(ctx, "finish", "private directory", func(d *draft) error {
 			for _, done := range unfinished {
 				if rule := &d.Rules[done.ID]; hasBreakOf(rule, &done) {
-					rule.Break = &format.KeyBreak{Since: rule.Break.Since, Tags: rule.Break.Tags, Inherited: rule.Break.Inherited}
+					finished := *rule.Break
+					finished.Unfinished, finished.Former = false, 0
+					rule.Break = &finished
 				}
 			}
 			return nil
@@ -82,22 +84,33 @@ type staleEntry struct {
 
 func (c *Client) reencryptZone(ctx context.Context, p *state.Policy, zone *format.Rule) (err error) {
 	r := &reencryption{client: c, zone: zone, clean: map[format.Hash]bool{}}
-	for _, id := range slices.Compact([]format.RuleID{zone.ID, p.Keys[zone.Break.Former].Zone}) {
-		keys, err := c.keys.everyKey(ctx, p, id)
-		switch {
-		case err != nil:
-			return err
-		case keys == nil:
-		case r.keys == nil:
-			r.keys = keys
-		default:
-			r.keys = r.keys.With(keys)
-		}
-	}
+	r.keys, err = c.keys.entryKeys(ctx, p, zone)
 	for isClean := r.keys == nil; !isClean && err == nil; {
 		isClean, err = r.pass(ctx)
 	}
 	return err
+}
+
+// entryKeys returns all the keys of a zone's entries that an administrator can get, or nil. It passes over tags that a stolen key has made unusable.
+func (k *keyring) entryKeys(ctx context.Context, p *state.Policy, zone *format.Rule) (*secret.Zone, error) {
+	own, err := k.everyKey(ctx, p, zone.ID)
+	if own == nil {
+		return nil, err
+	}
+	last := p.LastRetag(zone)
+	keys, err := own.Retagged(p.Retags, last)
+	for err != nil {
+		last = p.Retags[last-1].Follows
+		keys, err = own.Retagged(p.Retags, last)
+	}
+	if !zone.IsUnfinished() || p.Keys[zone.Break.Former].Zone == zone.ID {
+		return keys, nil
+	}
+	former, err := k.everyKey(ctx, p, p.Keys[zone.Break.Former].Zone)
+	if former == nil {
+		return keys, err
+	}
+	return keys.With(former), nil
 }
 
 // everyKey returns the keys of a zone, but for those that a stolen key has kept back. It returns nil if that leaves none.

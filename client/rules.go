@@ -43,7 +43,7 @@ type Rule struct {
 
 // SetRule gives a directory a rule, or replaces the one it has. Only an empty
 // directory can become a zone or protected, or cease to be a zone, but see [Client.MakePrivate]. If someone is
-// no longer a reader, the zone gets a new key, and they are no longer a writer
+// no longer a reader, the zone gets a new key, its new names get tags that they cannot work out, and they are no longer a writer
 // anywhere in it. For administrators.
 func (c *Client) SetRule(ctx context.Context, rule Rule) error {
 	return c.ChangeRule(ctx, rule.Path, func(r *Rule, _ bool) error {
@@ -63,7 +63,9 @@ func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *R
 
 // changeRule has put enter the changed rule into the draft.
 func (c *Client) changeRule(ctx context.Context, dir string, change func(*Rule, bool) error, put func(context.Context, *draft, format.Rule, bool) error) error {
-	return c.editAsAdmin(ctx, "set rule", dir, func(d *draft) error {
+	var lost []format.RuleID
+	err := c.editAsAdmin(ctx, "set rule", dir, func(d *draft) error {
+		lost = nil
 		at, err := c.keys.locate(ctx, d.before, dir)
 		if err != nil {
 			return err
@@ -101,9 +103,17 @@ func (c *Client) changeRule(ctx context.Context, dir string, change func(*Rule, 
 		}
 		if old != nil && !old.Removed && d.before.Rules[old.ID].Readers != nil {
 			d.dropLostReaders(old)
+			isRepeat := len(changed(d.before.Rules, d.Rules)) == 0
+			if _, _, hasLost := d.readersOf(old); hasLost || isRepeat {
+				lost = append(lost, old.ID)
+			}
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return c.hideNewNames(ctx, "set rule", dir, lost...)
 }
 
 // dropLostReaders takes whoever no longer reads a zone out of the writers of every rule in it.

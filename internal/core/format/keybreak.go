@@ -6,9 +6,10 @@ import "forkguard.dev/forkguard/internal/core/codec"
 // Entries keep their tags, whose key the new chain holds in place of the zone's first secret.
 type KeyBreak struct {
 	Since KeyID // the first key of the new chain
-	Tags  Hash  // the Check of the key of the tags
+	Tags  Hash  // the Check of the key of the tags, as it was before any Retag
 	// Inherited says that the directory had entries when it became a zone, and so has the tags of the zone above.
 	Inherited bool
+	Retag     uint32 // if so, the number of the last Retag that that zone had then, or 0
 	// Unfinished says that entries may still be under Former, or under the keys that it leads to. That is a key
 	// of this zone or, if it has just been Inherited, of the one above. It is 0 once the break is finished.
 	Unfinished bool
@@ -19,6 +20,9 @@ func (b *KeyBreak) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Since)
 	b.Tags.Code(c)
 	c.Flags(&b.Inherited, &b.Unfinished)
+	if b.Inherited {
+		codec.Uint(c, &b.Retag)
+	}
 	if b.Unfinished {
 		codec.Uint(c, &b.Former)
 	}

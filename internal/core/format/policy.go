@@ -244,7 +244,7 @@ const (
 	ApplyZones         = 5 // nodes can have zones, and rules can be scratch
 	ApplyTokens        = 6 // users can make tokens, and jobs work under them
 	ApplyBars          = 7 // a purge bars its roots first, and a job may do only what its token's maker may
-	ApplyLeavers       = 8 // keys can have a break, by which a directory with entries becomes a zone
+	ApplyLeavers       = 8 // keys can have a break, by which a directory with entries becomes a zone, and new names new tags
 	ApplyVersion       = ApplyLeavers
 )
 
@@ -324,6 +324,8 @@ type Edits struct {
 	Purged []Hash
 	// Barred are root blocks that no save may name until the next amendment, which can then purge them.
 	Barred []Hash
+	// Retags are added to the policy's.
+	Retags Retags
 }
 
 // IsOnlyAboutPeople reports whether the edits change nothing but users and devices.
@@ -344,7 +346,8 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 	hasListeners := e.Listeners != nil
 	hasSpace := len(e.Quotas) > 0 || len(e.Purged) > 0
 	hasBars := len(e.Barred) > 0
-	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners, &hasSpace, &hasBars)
+	hasRetags := len(e.Retags) > 0
+	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners, &hasSpace, &hasBars, &hasRetags)
 	if hasSettings {
 		if c.Reading() {
 			e.Settings = new(Settings)
@@ -374,6 +377,11 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 	}
 	if hasBars {
 		if codec.List(c, &e.Barred, MaxPurged); len(e.Barred) == 0 {
+			c.Fail("an empty part of an amendment")
+		}
+	}
+	if hasRetags {
+		if e.Retags.Code(c); len(e.Retags) == 0 {
 			c.Fail("an empty part of an amendment")
 		}
 	}

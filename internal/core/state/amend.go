@@ -151,7 +151,7 @@ func (p *Policy) edit(e *format.Edits) error {
 	outdates := func(r format.Rule) bool {
 		return r.Removed && r.Readers != nil || r.Chain > 0 && int(r.ID) >= len(p.Rules) || p.mayEndScratch(&r) || p.changesBreak(&r)
 	}
-	if len(e.Keys) > 0 || len(e.Barred) > 0 || slices.ContainsFunc(e.Rules, outdates) {
+	if len(e.Keys) > 0 || len(e.Retags) > 0 || len(e.Barred) > 0 || slices.ContainsFunc(e.Rules, outdates) {
 		p.KeyVersion++
 	}
 	return cmp.Or(
@@ -179,6 +179,7 @@ func (p *Policy) edit(e *format.Edits) error {
 		p.editQuotas(e.Quotas),
 		p.addPurged(e.Purged),
 		p.setBarred(e.Barred),
+		p.addRetags(e.Retags),
 	)
 }
 

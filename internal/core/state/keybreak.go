@@ -23,7 +23,7 @@ func mayChangeKeys(old, r *format.Rule) bool {
 	case old.Break == nil:
 		return true
 	}
-	return r.Break != nil && r.Break.Since >= old.Break.Since && (!r.Break.Inherited || r.Break.Tags == old.Break.Tags)
+	return r.Break != nil && r.Break.Since >= old.Break.Since && (!r.Break.Inherited || r.Break.Tags == old.Break.Tags && r.Break.Retag == old.Break.Retag)
 }
 
 // changesBreak reports whether an edit gives a rule another break than it has.
@@ -43,6 +43,8 @@ func (p *Policy) checkBreak(r *format.Rule) error {
 		return errors.New("no keys can have a break under this version of apply")
 	case r.Readers == nil, b.Inherited && len(r.Path) == 0, int(b.Since) >= len(p.Keys) || p.Keys[b.Since].Zone != r.ID:
 		return errors.New("a break must begin at a key of its zone")
+	case int(b.Retag) > len(p.Retags):
+		return errors.New("a zone cannot inherit tags that do not exist")
 	case b.Unfinished && (b.Former >= b.Since || !p.MayHoldKeysOf(r, p.Keys[b.Former].Zone)):
 		return errors.New("a break must follow an earlier key of its entries")
 	}

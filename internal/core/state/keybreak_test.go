@@ -77,3 +77,25 @@ func TestOnlyAnAdministratorEncryptsAgain(t *testing.T) {
 	w.expect(format.Denied, w.update(1, again))
 	w.expect(format.OK, w.update(0, again))
 }
+
+func TestARetagAppliesOnlyToTheTreeThatWasListed(t *testing.T) {
+	team := fx.NewPresentTeam(0, 1)
+	w := &world{&state.State{Policy: team.Policy}, t, state.Genesis(team.Policy)}
+	amend := func(edits format.Edits) order {
+		return order{Structure: format.Structure{Op: format.OpAmend, Amendment: team.Amendment(w.Policy, 0, edits)}}
+	}
+	retag := func(r format.Retag) order { return amend(format.Edits{Retags: format.Retags{r}}) }
+	everyone := format.UserSet{Everyone: true}
+	w.expect(format.OK, w.update(1, fx.Do(format.MakeDir, "/d")))
+	w.expect(format.OK, amend(format.Edits{Rules: []format.Rule{{ID: 1, Path: fx.Path("/d"), Writers: everyone, Readers: &everyone}}, Keys: []format.ZoneKey{{ID: 1, Zone: 1}}}))
+	w.expect(format.OK, w.update(1, fx.Write("/d/f", 1)))
+	tree := w.Query(new(merkle.Walk), &format.Query{Kind: format.Stat, Path: fx.Path("/d")}).Tree
+
+	w.expect(format.NotEmpty, retag(format.Retag{Key: 1}))
+	w.expect(format.Invalid, retag(format.Retag{Key: 0, Tree: w.Files.Hash()}))
+	w.expect(format.Invalid, retag(format.Retag{Key: 2, Tree: tree}))
+	w.expect(format.Invalid, retag(format.Retag{Key: 1, Tree: tree, Follows: 1}))
+	late := w.update(1, fx.Write("/d/g", 1))
+	w.expect(format.OK, retag(format.Retag{Key: 1, Tree: tree}))
+	w.expect(format.Void, late)
+}

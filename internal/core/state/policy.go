@@ -18,7 +18,7 @@ type Policy struct {
 	FS         format.Hash
 	Hash       format.Hash // of the last amendment
 	Number     uint64      // of the last amendment
-	KeyVersion uint32      // rises whenever the keys for some path change, it becomes protected, it may cease to be scratch, its break changes, or roots are barred
+	KeyVersion uint32      // rises whenever the keys or tags for some path change, it becomes protected, it may cease to be scratch, its break changes, or roots are barred
 
 	Settings format.Settings
 	Nodes    []format.Node
@@ -27,6 +27,7 @@ type Policy struct {
 	Devices  []format.Device
 	Rules    []format.Rule
 	Keys     []format.ZoneKey
+	Retags   format.Retags
 
 	Snapshots []format.Snapshot
 	Listeners format.Listeners // in no order; none is revoked
@@ -81,6 +82,9 @@ func (p *Policy) Code(c *codec.Coder) {
 	}
 	if p.Settings.Apply >= format.ApplyBars {
 		codec.List(c, &p.Barred, format.MaxPurged)
+	}
+	if p.Settings.Apply >= format.ApplyLeavers {
+		p.Retags.Code(c)
 	}
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")

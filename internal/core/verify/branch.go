@@ -220,7 +220,7 @@ func lastingChange(before *state.Policy, e *format.Edits) string {
 	// A key that claims to hold the one before, and does not, is of no use to anybody.
 	startsAfresh := func(k format.ZoneKey) bool { return len(k.Previous) == 0 }
 	switch {
-	case len(e.Rules) > 0:
+	case len(e.Rules) > 0 || len(e.Retags) > 0:
 		return "changed rules"
 	case len(e.Nodes) > 0:
 		return "changed nodes"

@@ -15,10 +15,13 @@ import (
 type OldPaths map[format.RuleID]format.Path
 
 // sharedDepth returns how many of a path's tags are the same under an old policy. Below a
-// directory that has got or lost its own keys since, names have other tags.
+// directory that has got or lost its own keys since, or has had a Retag, names can have other tags.
 func sharedDepth(then, now *state.Policy, path format.Path) (depth int) {
-	for depth < len(path) && then.Zone(path[:depth]).ID == now.Zone(path[:depth]).ID {
-		depth++
+	for ; depth < len(path); depth++ {
+		was, is := then.Zone(path[:depth]), now.Zone(path[:depth])
+		if was.ID != is.ID || then.LastRetag(was) != now.LastRetag(is) {
+			break
+		}
 	}
 	return depth
 }

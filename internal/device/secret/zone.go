@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"crypto/cipher"
 	"crypto/hkdf"
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -32,13 +30,11 @@ type Zone struct {
 	leadsToFirst bool
 	tagger       *tagger
 	former       *Zone // decrypts what no generation does; nil for none
-}
 
-// A tagger is keyed once for a zone, so that tags outlive rotations.
-type tagger struct {
-	mu      sync.Mutex
-	mac     hash.Hash
-	scratch []byte
+	known, fromNewest Set    // its secrets, and those of them that the newest leads to
+	retag             uint32 // the number of the one that tagger follows
+	leadsToTags       bool
+	retagged          *retaggedZones
 }
 
 // KeySet is the keys that come from one secret.
@@ -98,7 +94,8 @@ func NewZoneWithBreak(fs format.Hash, keys []format.ZoneKey, b *format.KeyBreak,
 	if !hasTags {
 		return nil, fmt.Errorf("key %d of the policy does not lead to its directory's first: %w", last.ID, ErrGarbled)
 	}
-	z := &Zone{generations: map[format.KeyID]*KeySet{}, tagger: &tagger{mac: hmac.New(sha256.New, tagKey[:])}}
+	z := &Zone{generations: map[format.KeyID]*KeySet{}, tagger: newTagger(tagKey), known: known, fromNewest: fromNewest}
+	z.retagged = &retaggedZones{zones: map[format.Hash]*Zone{}}
 	for i := range keys {
 		key := &keys[i]
 		found, isKnown := known[key.Check]
@@ -129,7 +126,7 @@ func (set Set) TagKey(fs format.Hash, keys []format.ZoneKey, zone format.RuleID,
 	return tagKey, isKnown
 }
 
-// With returns a zone that also decrypts what former does, which must have the same tags.
+// With returns a zone that also decrypts what former does, by the tags of z.
 func (z *Zone) With(former *Zone) *Zone {
 	both := *z
 	if z.former != nil {
@@ -240,14 +237,8 @@ func (z *Zone) Tag(name string) format.Tag {
 	if tag, ok := parseStandIn(name); ok {
 		return tag
 	}
-	t := z.tagger
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.mac.Reset()
-	t.scratch = append(t.scratch[:0], name...)
-	t.mac.Write(t.scratch)
-	t.scratch = t.mac.Sum(t.scratch[:0])
-	return format.Tag(t.scratch).Name()
+	tag, _ := z.tagger.tag(name)
+	return tag
 }
 
 // namePadding blurs the lengths of names.
