@@ -18,7 +18,7 @@ The past is symmetric ciphertext under a key that the whole zone shares, and it 
 Each block has a random key, so the work is for each entry, and not for each byte.
 
 **The directory keeps its tags.** The first plan gave it new ones, as an empty directory gets. But tags are in the paths of nested rules, quotas, locks, tokens and the links of protected directories, and the last two are signed.
-With the tags kept, nothing moves and nobody has to wait. The price is that readers of the zone above can test guesses of its names.
+With the tags kept, nothing moves and nobody has to wait. The price is that readers of the zone above can test guesses of the names that it has. Its [new names are hidden](hiding-new-names.md).
 
 **A new action, which keeps the version.** A rename and a write could have done most of it. They would have made the administrator the last writer of every file, failed every conditional save under way,
 and could not have reached a directory that a rule pins. `Reencrypt` swaps ciphertexts only. It is conditional for each field, and passes over what has changed: with a condition on the version,

@@ -10,7 +10,7 @@ or from a cache that can be stale. Keying by the whole path would make renaming 
 all below it. We took the leak, and say so in the threat model.
 
 **Tags come from a zone's first secret.** Otherwise each revocation would move every entry of the
-zone. The price is that a revoked device with the servers' help can test guesses of new names.
+zone. The price is that a revoked device with the servers' help can test guesses of new names. That has [since been narrowed](hiding-new-names.md).
 
 **Names use SIV, with the tag as the synthetic IV.** AES-GCM with a random nonce adds 28 bytes to
 each name, and a listing would still have to recompute the tag, or one writer could show a name that
