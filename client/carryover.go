@@ -42,7 +42,27 @@ func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch,
 		return err
 	}
 	o.narrowRules()
+	if o.breakAgain() {
+		c.log.Warn(`a private directory's past was hidden after this history's last backup or fork, as by "rekey --hide-past": ` +
+			`run "forkguard rekey" to hide it again, since nobody can be enrolled until then`)
+	}
 	return nil
+}
+
+// breakAgain begins anew the breaks that were cut off, or new readers would get the past that those hid. It reports whether there are any.
+func (o *carryOver) breakAgain() (isAny bool) {
+	common := o.branch.Common
+	for id := range common.Rules {
+		known, rule := &o.branch.Known.Rules[id], &o.Rules[id]
+		isCutOff := known.Break != nil && int(known.Break.Since) >= len(common.Keys)
+		if !isCutOff || rule.Removed || rule.Readers == nil || o.before.Rules[id].Readers == nil {
+			continue
+		}
+		if isAny = true; !rule.IsUnfinished() {
+			o.breaking = append(o.breaking, rule.ID)
+		}
+	}
+	return isAny
 }
 
 func checkResumable(branch *verify.Branch) error {

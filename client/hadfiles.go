@@ -1,68 +1,144 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
 )
 
-// mayHaveHadFiles reports whether anything may have been inside a directory at a path, under the keys of the zone above.
-// It also looks at the paths from which one was moved there, unless those have been seen. What it cannot know counts as yes.
-func (c *Client) mayHaveHadFiles(ctx context.Context, dir string, seen map[string]bool) (had bool, err error) {
-	seen[dir] = true
-	var moves []Version
-	var until uint64 // the last state that has the version at hand, or 0 for the present
-	log := c.Log(dir)
-	log.showsUnprotected = true
-	failure := log.Each(ctx, func(v Version) bool {
-		isDir := v.Info != nil && v.Info.IsDir()
-		if isDir && v.cause != nil && v.cause.Action.Moves() {
-			moves = append(moves, v)
-		}
-		if isInAState := until == 0 || until >= v.Epoch; isDir && isInAState {
-			had, err = c.wasFilled(ctx, dir, until, v.Info)
-		}
-		had = had || isDir && v.Info.Tree != [32]byte{}
-		until = max(v.Epoch-1, 1)
-		return !had && err == nil
-	})
-	err = cmp.Or(err, failure)
-	policy := c.device.KnownPolicy()
-	for _, snapshot := range policy.Snapshots {
-		if !had && err == nil && snapshot.Name != "" && snapshot.Size < log.Horizon {
-			had, err = c.wasFilled(ctx, dir, snapshot.Size, nil)
-		}
-	}
-	for _, v := range moves {
-		if had || err != nil {
-			break
-		}
-		var from string
-		from, err = c.spellAt(ctx, policy, slices.Concat(v.cause.Path, v.tags[len(v.cause.To):]), v.Epoch-1)
-		if isUnnamed := slices.Contains(strings.Split(from, "/"), "?"); isUnnamed {
-			return true, nil
-		}
-		if err == nil && !seen[from] {
-			had, err = c.mayHaveHadFiles(ctx, from, seen)
-		}
-	}
-	if errors.Is(err, ErrLostHistory) || isUnknowable(err) {
-		return true, nil
-	}
-	return had, err
+// outerZones are those of the zones around a directory under whose keys it may have held anything, outermost first.
+type outerZones []outerZone
+
+type outerZone struct {
+	id format.RuleID
+	// isOpen says that some of that is not behind a break yet, so the zone's new readers would get it.
+	isOpen bool
 }
 
-// wasFilled reports whether a state has a directory at a path that is no zone, and holds something
-// or has done so since a version, which may be nil. Its ChangeTime moves whenever a name comes or goes.
-func (c *Client) wasFilled(ctx context.Context, dir string, epoch uint64, since *Info) (bool, error) {
-	a, err := (&View{client: c, epoch: epoch}).query(ctx, dir, format.Query{Kind: format.Stat}, device.ReadRequest{ShowsUnprotected: true})
-	if err != nil || a.Status != format.OK || a.Entry.Kind != format.Dir || len(a.policy.Zone(a.tags).Path) == len(a.tags) {
-		return false, err
+// A pastSearch looks through the history for the zones under whose keys a directory has held anything.
+type pastSearch struct {
+	client *Client
+	policy *state.Policy
+	newest map[format.RuleID]format.KeyID // the latest key of each that may have been in use then
+	seen   map[string]bool                // paths
+}
+
+// outerZonesOf searches the past of the directory at a path, and of those that were moved there. What it cannot know counts as held.
+func (c *Client) outerZonesOf(ctx context.Context, p *state.Policy, dir string, tags format.Path) (zones outerZones, _ error) {
+	s := &pastSearch{c, p, map[format.RuleID]format.KeyID{}, map[string]bool{}}
+	err := s.search(ctx, dir)
+	isUnknown := errors.Is(err, ErrLostHistory) || err == errUnnamed || isUnknowable(err)
+	if err != nil && !isUnknown {
+		return nil, err
 	}
-	return a.Tree != format.Hash{} || since != nil && a.Entry.Ctime != since.ChangeTime.UnixNano(), nil
+	for depth := range tags {
+		zone := p.Zone(tags[:depth])
+		if key, hasHeld := s.newest[zone.ID]; len(zone.Path) == depth && (hasHeld || isUnknown) {
+			zones = append(zones, outerZone{zone.ID, isUnknown || key >= chainStart(zone)})
+		}
+	}
+	return zones, nil
+}
+
+var errUnnamed = errors.New("a former path has no name")
+
+func (s *pastSearch) search(ctx context.Context, dir string) error {
+	s.seen[dir] = true
+	var versions []Version // newest first
+	log := s.client.Log(dir)
+	log.showsUnprotected = true
+	if err := log.Each(ctx, func(v Version) bool { versions = append(versions, v); return true }); err != nil {
+		return err
+	}
+	sizes, err := s.statesToSee(ctx, versions, log.Horizon)
+	if err != nil {
+		return err
+	}
+	for _, size := range sizes {
+		var since *Info
+		if i := slices.IndexFunc(versions, func(v Version) bool { return size == 0 || v.Epoch <= size }); i >= 0 {
+			since = versions[i].Info
+		}
+		if err := s.look(ctx, dir, size, since); err != nil {
+			return err
+		}
+	}
+	for _, v := range versions {
+		if v.Info == nil || !v.Info.IsDir() || v.cause == nil || !v.cause.Action.Moves() {
+			continue
+		}
+		then, err := (&View{client: s.client, epoch: v.Epoch - 1}).policy(ctx)
+		if err != nil {
+			return err
+		}
+		from, err := s.client.spellAt(ctx, then, slices.Concat(v.cause.Path, v.tags[len(v.cause.To):]), v.Epoch-1)
+		if slices.Contains(strings.Split(from, "/"), "?") {
+			return errUnnamed
+		}
+		if err == nil && !s.seen[from] {
+			err = s.search(ctx, from)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// statesToSee returns the sizes of the history at which a directory can be about to leave its version or its zone, with 0 for the present.
+// The snapshots from before the horizon are among them.
+func (s *pastSearch) statesToSee(ctx context.Context, versions []Version, horizon uint64) ([]uint64, error) {
+	sizes := []uint64{0}
+	add := func(size uint64) {
+		if size >= max(horizon, 1) {
+			sizes = append(sizes, size)
+		}
+	}
+	for _, v := range versions {
+		add(v.Epoch - 1)
+		add(v.Epoch)
+	}
+	amendments, err := s.client.device.LocalAmendments(ctx, s.policy)
+	zones := map[format.RuleID]bool{}
+	for _, a := range amendments {
+		for _, r := range a.Rules {
+			isAround := func(v Version) bool { return v.tags.Within(r.Path) }
+			if r.Readers != nil && !zones[r.ID] && slices.ContainsFunc(versions, isAround) {
+				add(a.Position.Epoch)
+			}
+			zones[r.ID] = r.Readers != nil
+		}
+	}
+	for _, snapshot := range s.policy.Snapshots {
+		if snapshot.Name != "" && snapshot.Size < horizon {
+			sizes = append(sizes, snapshot.Size)
+		}
+	}
+	slices.Sort(sizes)
+	return slices.Compact(sizes), err
+}
+
+// look notes the zone of a directory in a state, if it holds something there or has done so since a version,
+// which may be nil. Its ChangeTime moves whenever a name comes or goes.
+func (s *pastSearch) look(ctx context.Context, dir string, size uint64, since *Info) error {
+	a, err := (&View{client: s.client, epoch: size}).query(ctx, dir, format.Query{Kind: format.Stat}, device.ReadRequest{ShowsUnprotected: true})
+	if err != nil || a.Status != format.OK || a.Entry.Kind != format.Dir {
+		return err
+	}
+	if isUntouched := since == nil || a.Entry.Ctime == since.ChangeTime.UnixNano(); isUntouched && a.Tree == (format.Hash{}) {
+		return nil
+	}
+	zone := a.policy.Zone(a.tags)
+	s.newest[zone.ID] = max(s.newest[zone.ID], a.policy.NewestKey(zone.ID).ID)
+	for _, former := range a.policy.FormerZones(zone) { // each got a break when it was left
+		if _, isNoted := s.newest[former]; !isNoted {
+			s.newest[former] = 0
+		}
+	}
+	return nil
 }

@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
@@ -98,7 +100,7 @@ func (d *draft) breakChain(known secret.Set, zone *format.Rule, readers []*forma
 		return d.newKey(r.ID, tagKeys, readers)
 	}
 	for i, before := range d.before.Rules {
-		if heir := &d.Rules[i]; before.Readers == nil && heir.Readers != nil {
+		if heir := &d.Rules[i]; before.Readers == nil && heir.Readers != nil && d.before.Zone(heir.Path).ID == zone.ID {
 			readers, _, _ := d.readersOf(heir)
 			if err := begin(heir, format.KeyBreak{Inherited: true, Retag: d.before.LastRetag(zone)}, readers); err != nil {
 				return err
@@ -127,4 +129,36 @@ func (k *keyring) keysForOld(ctx context.Context, p *state.Policy, keys *secret.
 		}
 	}
 	return keys, nil
+}
+
+// tagsOnly stands in for the keys that a zone had under an old policy, if those are from before a break. It gives the same tags, and decrypts only the present.
+func (k *keyring) tagsOnly(ctx context.Context, then *state.Policy, zone *format.Rule) (*secret.Zone, error) {
+	now := k.device.KnownPolicy()
+	keys, err := k.chainTo(ctx, now, now.NewestKey(zone.ID))
+	if err == nil {
+		keys, err = keys.Retagged(then.Retags, then.LastRetag(zone))
+	}
+	if errors.Is(err, ErrGarbled) {
+		return nil, errBeforeBreak
+	}
+	return keys, err
+}
+
+// leadsToZone reports whether a path is that of a zone, or above one.
+func leadsToZone(p *state.Policy, path format.Path) bool {
+	return slices.ContainsFunc(p.Rules, func(r format.Rule) bool { return r.Readers != nil && !r.Removed && r.Path.Within(path) })
+}
+
+// showPresentXattrs is for an old directory on the way to a zone, whose own entry is from before a break.
+// With the extended attributes that it has now, a diff shows no change of them, and a restore makes none.
+func (c *Client) showPresentXattrs(ctx context.Context, path string, old *answer) error {
+	if len(old.Entry.Xattrs) == 0 {
+		return nil
+	}
+	now, err := c.fresh().query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{})
+	old.Entry.Xattrs = nil
+	if err == nil && now.Status == format.OK && now.Entry.ID == old.Entry.ID {
+		old.Entry.Xattrs, old.zone = now.Entry.Xattrs, now.zone
+	}
+	return err
 }

@@ -278,13 +278,14 @@ func split(p string) ([]string, error) {
 
 // A place is a path as the servers know it.
 type place struct {
-	name      string // the last one, or "/"
-	tags      format.Path
-	zone      *secret.Zone   // encrypts the entry there
-	outer     []*secret.Zone // those on the way to that zone
-	depth     int            // of that zone's directory
-	private   bool           // that zone or one above it is not for everyone
-	isStandIn bool           // zone is not the true one: see zoneOnTheWay
+	name          string // the last one, or "/"
+	tags          format.Path
+	zone          *secret.Zone   // encrypts the entry there
+	outer         []*secret.Zone // those on the way to that zone
+	depth         int            // of that zone's directory
+	private       bool           // that zone or one above it is not for everyone
+	isStandIn     bool           // zone is not the true one: see zoneOnTheWay
+	isBeforeBreak bool           // zone has only the right tags: see tagsOnly
 }
 
 // locate turns a path into tags. That takes no server, whatever its depth.
@@ -299,12 +300,12 @@ func (k *keyring) locate(ctx context.Context, p *state.Policy, path string) (pla
 	}
 	at := place{name: "/", tags: make(format.Path, 0, len(names))}
 	rule := p.Zone(nil)
-	at.zone, at.isStandIn, err = k.zoneOnTheWay(ctx, p, rule)
+	err = k.enter(ctx, p, rule, &at)
 	for i, name := range names {
 		if inner := p.Zone(at.tags); err == nil && inner.ID != rule.ID {
 			rule, at.depth = inner, len(at.tags)
 			at.outer = append(at.outer, at.zone)
-			at.zone, at.isStandIn, err = k.zoneOnTheWay(ctx, p, rule)
+			err = k.enter(ctx, p, rule, &at)
 		}
 		if err == nil && at.isStandIn && i >= len(known) {
 			err = errKeysNowShared
@@ -318,7 +319,19 @@ func (k *keyring) locate(ctx context.Context, p *state.Policy, path string) (pla
 			at.tags[i] = known[i]
 		}
 	}
+	if err == nil && at.isBeforeBreak && !leadsToZone(p, at.tags) {
+		err = errBeforeBreak
+	}
 	return at, err
+}
+
+// enter gives a place the keys of the next zone on its way. The past of a zone inside does not need that of this one.
+func (k *keyring) enter(ctx context.Context, p *state.Policy, rule *format.Rule, at *place) (err error) {
+	at.zone, at.isStandIn, err = k.zoneOnTheWay(ctx, p, rule)
+	if at.isBeforeBreak = err == errBeforeBreak; at.isBeforeBreak {
+		at.zone, err = k.tagsOnly(ctx, p, rule)
+	}
+	return err
 }
 
 // withPolicy calls try with the policy that the device has. Being no reader, lacking a key

@@ -156,7 +156,7 @@ func (m *pastModel) makePrivate() {
 		return
 	}
 	m.t.Log("make private", dir)
-	hidden, err := m.tryPrivate(m.ctx, dir, "alice")
+	_, err := m.tryPrivate(m.ctx, dir, "alice")
 	isInside := func(name string) bool { return path.Dir(name) == dir }
 	isLinkedOut := slices.ContainsFunc(slices.Collect(maps.Keys(m.now)), func(name string) bool {
 		return !isInside(name) && m.now.anyName(m.now[name].id, isInside)
@@ -181,7 +181,7 @@ func (m *pastModel) makePrivate() {
 	}
 	for _, s := range m.snapshots {
 		hadFiles := s.rules[dir].Readers == nil && slices.ContainsFunc(slices.Collect(maps.Keys(s.tree)), isInside)
-		if _, err := late.ViewAt(m.ctx, s.view.Epoch()); hadFiles || hidden != nil {
+		if _, _, err := must(late.ViewAt(m.ctx, s.view.Epoch())).ReadDir(m.ctx, dir); hadFiles && !errors.Is(err, client.ErrUnprotected) {
 			m.is(err, client.ErrPermission)
 		}
 	}

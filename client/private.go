@@ -13,11 +13,11 @@ import (
 )
 
 // A HiddenPast says who can still decrypt what a private directory held before it was private. Besides Readers, those
-// are its own readers' present devices, all administrators, and any device or token that has ever had the keys of Zone.
+// are its own readers' present devices, all administrators, and any device or token that has ever had the keys of Zones.
 type HiddenPast struct {
-	// Zone is the directory above whose keys it had. Later devices and tokens get none of that directory's past either.
-	Zone string
-	// Readers are the users who read Zone now, and not the private directory.
+	// Zones are the directories above whose keys it has had, outermost first. Later devices and tokens get none of their past from that time either.
+	Zones []string
+	// Readers are the users who read one of Zones now, and not the private directory.
 	Readers []string
 }
 
@@ -37,20 +37,21 @@ func (c *Client) MakePrivate(ctx context.Context, dir string, change func(rule *
 		case err != nil:
 			return nil, err
 		default:
-			return c.finishHiding(ctx, dir, step.hasBreak)
+			return c.finishHiding(ctx, dir, step.zones)
 		}
 	}
 }
 
 // HidePast keeps what a directory held before it had readers of its own from every device and token that comes later,
-// but for administrators'. That takes new keys for the zone above, so they get none of its other past either, and each of
-// its entries is encrypted again. No contents are uploaded, and no entry's ID, version, writer or times change.
+// but for administrators'. That takes new keys for each zone above under whose keys it has held anything, so they get none of that zone's other past either, and each of
+// its entries is encrypted again. It returns nil if there is none. No contents are uploaded, and no entry's ID, version, writer or times change.
 // Until it has finished, that zone can get no new readers or tokens. If it is interrupted, repeat it. For administrators.
 func (c *Client) HidePast(ctx context.Context, dir string) (*HiddenPast, error) {
 	const op = "hide the past of"
 	if err := c.finishBreaks(ctx); err != nil {
 		return nil, fail(op, dir, err)
 	}
+	var zones outerZones
 	err := c.editAsAdmin(ctx, op, dir, func(d *draft) error {
 		at, err := c.keys.locate(ctx, d.before, dir)
 		if err != nil {
@@ -59,49 +60,66 @@ func (c *Client) HidePast(ctx context.Context, dir string) (*HiddenPast, error) 
 		if rule := d.ruleAt(at.tags); rule == nil || rule.Readers == nil || rule.ID == 0 {
 			return because(ErrInvalid, "it has no readers of its own: giving it some hides its past too")
 		}
-		return d.breakAbove(at.tags)
+		if zones, err = c.outerZonesOf(ctx, d.before, dir, at.tags); err != nil {
+			return err
+		}
+		return d.breakZones(zones)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return c.finishHiding(ctx, dir, true)
+	return c.finishHiding(ctx, dir, zones)
 }
 
-// breakAbove has the keys of the zone that holds a directory's entry get a break.
-func (d *draft) breakAbove(dir format.Path) error {
-	switch {
-	case d.Charter == nil:
-		return errNoRootKeys
-	case slices.ContainsFunc(d.Rules, func(r format.Rule) bool { return r.IsUnfinished() }):
-		return errUnfinished
+// breakZones gives those that are open a break.
+func (d *draft) breakZones(zones outerZones) error {
+	for _, zone := range zones {
+		switch {
+		case !zone.isOpen:
+			continue
+		case d.Charter == nil:
+			return errNoRootKeys
+		case slices.ContainsFunc(d.before.Rules, func(r format.Rule) bool { return r.IsUnfinished() }):
+			return errUnfinished
+		}
+		d.breaking = append(d.breaking, zone.id)
 	}
-	d.breaking = append(d.breaking, d.before.Zone(dir[:len(dir)-1]).ID)
 	return nil
 }
 
-// finishHiding follows the amendment that began to hide a directory's past, be that this call's or an interrupted one's.
-func (c *Client) finishHiding(ctx context.Context, dir string, hasBegun bool) (*HiddenPast, error) {
+// finishHiding follows the amendment that began to hide a directory's past in some zones. If there are none, an interrupted call may have.
+func (c *Client) finishHiding(ctx context.Context, dir string, zones outerZones) (*HiddenPast, error) {
 	p := c.device.KnownPolicy()
 	at, err := c.keys.locate(ctx, p, dir)
 	if err != nil || len(at.tags) == 0 || len(p.Zone(at.tags).Path) < len(at.tags) {
 		return nil, fail("set rule", dir, err)
 	}
-	if !hasBegun && !p.Zone(at.tags[:len(at.tags)-1]).IsUnfinished() {
-		return nil, nil
+	isUnfinished := slices.ContainsFunc(p.Rules, func(r format.Rule) bool { return r.IsUnfinished() && at.tags.Within(r.Path) })
+	if len(zones) == 0 && isUnfinished {
+		zones, err = c.outerZonesOf(ctx, p, dir, at.tags)
 	}
-	if err := c.finishBreaks(ctx); err != nil {
+	if err == nil && isUnfinished {
+		err = c.finishBreaks(ctx)
+	}
+	if err != nil {
 		return nil, fail("hide the past of", dir, fmt.Errorf("it has its readers, but that is not finished until it is repeated: %w", err))
 	}
-	return hiddenPast(c.device.KnownPolicy(), dir, at.tags), c.hideNewNames(ctx, "set rule", dir, p.Zone(at.tags).ID)
+	if len(zones) == 0 {
+		return nil, nil
+	}
+	return hiddenPast(c.device.KnownPolicy(), dir, at.tags, zones), c.hideNewNames(ctx, "set rule", dir, p.Zone(at.tags).ID)
 }
 
-func hiddenPast(p *state.Policy, dir string, tags format.Path) *HiddenPast {
-	own, above := p.Zone(tags), p.Zone(tags[:len(tags)-1])
+func hiddenPast(p *state.Policy, dir string, tags format.Path, zones outerZones) *HiddenPast {
 	names, _ := split(dir) // it has been located
-	hidden := &HiddenPast{Zone: "/" + strings.Join(names[:len(above.Path)], "/")}
-	for i := range p.Devices {
-		if d := &p.Devices[i]; mayRead(p, above, d) && !mayRead(p, own, d) {
-			hidden.Readers = append(hidden.Readers, p.Users[d.User].Name)
+	own, hidden := p.Zone(tags), new(HiddenPast)
+	for _, zone := range zones {
+		outer := &p.Rules[zone.id]
+		hidden.Zones = append(hidden.Zones, "/"+strings.Join(names[:len(outer.Path)], "/"))
+		for i := range p.Devices {
+			if d := &p.Devices[i]; mayRead(p, outer, d) && !mayRead(p, own, d) {
+				hidden.Readers = append(hidden.Readers, p.Users[d.User].Name)
+			}
 		}
 	}
 	slices.Sort(hidden.Readers)
@@ -111,10 +129,10 @@ func hiddenPast(p *state.Policy, dir string, tags format.Path) *HiddenPast {
 
 // A privateStep is one amendment of MakePrivate.
 type privateStep struct {
-	client   *Client
-	dir      string
-	hasBreak bool
-	next     nextStep
+	client *Client
+	dir    string
+	zones  outerZones
+	next   nextStep
 }
 
 type nextStep int
@@ -128,11 +146,14 @@ const (
 
 // put is draft.putRule that also sees to the directory's entries and to its past.
 func (s *privateStep) put(ctx context.Context, d *draft, next format.Rule, protected bool) error {
-	s.hasBreak, s.next = false, lastStep
+	s.zones, s.next = nil, lastStep
 	old := d.ruleAt(next.Path)
-	becomesPrivate := next.Readers != nil && !next.Readers.Everyone && (old == nil || old.Readers == nil)
-	if !becomesPrivate {
+	becomesPrivate := next.Readers != nil && !next.Readers.Everyone && (old == nil || old.Readers == nil || old.Readers.Everyone)
+	if !becomesPrivate || len(next.Path) == 0 {
 		return d.putRule(next, protected)
+	}
+	if old != nil && old.Readers != nil { // it has keys of its own already
+		return s.putAndHide(ctx, d, next, protected)
 	}
 	view, err := s.client.ViewOf(ctx, s.dir)
 	if err != nil {
@@ -145,7 +166,8 @@ func (s *privateStep) put(ctx context.Context, d *draft, next format.Rule, prote
 	case err != nil:
 		return err
 	case info.Tree == [32]byte{}:
-		return s.putOnEmpty(ctx, d, next, protected)
+		s.next = againIfFilled
+		return s.putAndHide(ctx, d, next, protected)
 	case d.Charter == nil:
 		return errNoRootKeys
 	case protected != (old != nil && old.Protects()) || old != nil && old.Scratch && !next.Scratch:
@@ -162,27 +184,28 @@ func (s *privateStep) put(ctx context.Context, d *draft, next format.Rule, prote
 		return d.putRule(next, false)
 	}
 	old.Writers, old.Readers, old.Scratch = next.Writers, next.Readers, next.Scratch
-	return s.breakAbove(d, next.Path)
+	return s.hide(ctx, d, next.Path, true)
 }
 
-func (s *privateStep) putOnEmpty(ctx context.Context, d *draft, next format.Rule, protected bool) error {
-	s.next = againIfFilled
+func (s *privateStep) putAndHide(ctx context.Context, d *draft, next format.Rule, protected bool) error {
 	if err := d.putRule(next, protected); err != nil {
 		return err
 	}
-	hadFiles, err := s.client.mayHaveHadFiles(ctx, s.dir, map[string]bool{})
-	if err != nil || !hadFiles {
-		return err
-	}
-	return s.breakAbove(d, next.Path)
+	return s.hide(ctx, d, next.Path, false)
 }
 
-func (s *privateStep) breakAbove(d *draft, dir format.Path) error {
-	err := d.breakAbove(dir)
+// hide has the zones get a break that need one. A directory inherits its tags by that of the zone above, which so needs one in any case.
+func (s *privateStep) hide(ctx context.Context, d *draft, dir format.Path, inherits bool) (err error) {
+	if s.zones, err = s.client.outerZonesOf(ctx, d.before, s.dir, dir); err != nil {
+		return err
+	}
+	if above := d.before.Zone(dir).ID; inherits {
+		s.zones = append(slices.DeleteFunc(s.zones, func(z outerZone) bool { return z.id == above }), outerZone{above, true})
+	}
+	err = d.breakZones(s.zones)
 	if err == errUnfinished {
 		s.next = afterOtherBreaks
 	}
-	s.hasBreak = err == nil
 	return err
 }
 

@@ -135,7 +135,7 @@ func testADirectoryThatHasFilesIsMadePrivate(t *testing.T) {
 	want := alice.describe(old, "/")
 
 	hidden := alice.makePrivate("/keys", "alice", "bob")
-	if !reflect.DeepEqual(hidden, &client.HiddenPast{Zone: "/", Readers: who("carol")}) {
+	if !reflect.DeepEqual(hidden, &client.HiddenPast{Zones: who("/"), Readers: who("carol")}) {
 		t.Errorf("it says %+v", hidden)
 	}
 	if again := alice.makePrivate("/keys", "alice", "bob"); again != nil {
@@ -166,10 +166,21 @@ func testADirectoryThatHasFilesIsMadePrivate(t *testing.T) {
 	eve := enrolDevice(cluster, alice, "eve", "eve")
 	eve.sees("/pub", want)
 	eve.cannotRead("/keys")
-	_, err := eve.ViewSnapshot(eve.ctx, "old")
-	eve.is(err, client.ErrPermission)
-	_, err = eve.ViewAt(eve.ctx, old.Epoch())
-	eve.is(err, client.ErrPermission)
+	hers := must(eve.ViewSnapshot(eve.ctx, "old"))
+	for _, name := range who("/keys/f", "/keys/missing", "/keys/plain", "/pub/f") {
+		_, err := hers.Stat(eve.ctx, name)
+		eve.is(err, client.ErrPermission)
+	}
+	for _, dir := range who("/", "/keys", "/pub") {
+		_, _, err := hers.ReadDir(eve.ctx, dir)
+		eve.is(err, client.ErrPermission)
+	}
+	if got, want := eve.describe(hers, "/pub/zone"), alice.describe(old, "/pub/zone"); !reflect.DeepEqual(got, want) {
+		t.Errorf("a zone that had its own keys all along shows her %v", got)
+	}
+	if got := must(hers.Stat(eve.ctx, "/pub/zone")).Xattrs; len(got) == 0 {
+		t.Error("a restore would clear that zone's own attributes")
+	}
 	if texts, log := eve.logOf("/pub/f"); len(texts) == 0 || slices.Contains(texts, "first /pub") || log.Hidden == 0 {
 		t.Errorf("her log has %q, and hides up to %d", texts, log.Hidden)
 	}
@@ -346,7 +357,7 @@ func TestOnlyADirectoryThatHasHadFilesCostsThePast(t *testing.T) {
 			epoch := must(alice.View(alice.ctx)).Epoch()
 			hidden := alice.makePrivate("/d", "alice")
 			eve := enrolDevice(cluster, alice, "eve", "eve")
-			_, err := eve.ViewAt(eve.ctx, epoch)
+			_, _, err := must(eve.ViewAt(eve.ctx, epoch)).ReadDir(eve.ctx, "/")
 			if (hidden != nil) != c.hides || errors.Is(err, client.ErrPermission) != c.hides {
 				t.Errorf("it says %v, and a newcomer's view gives %v", hidden, err)
 			}
@@ -369,7 +380,7 @@ func testThePastOfADirectoryThatIsPrivateAlreadyIsHidden(t *testing.T) {
 	eve := enrolDevice(cluster, alice, "eve", "eve")
 	eve.reads("/public", "x")
 	eve.opensNothingOf(alice, "/keys")
-	_, err = eve.ViewAt(eve.ctx, epoch-1)
+	_, _, err = must(eve.ViewAt(eve.ctx, epoch-1)).ReadFile(eve.ctx, "/keys/k")
 	eve.is(err, client.ErrPermission)
 }
 
@@ -388,7 +399,7 @@ func testPrivateDirectoriesInsideAndAroundEachOther(t *testing.T) {
 	alice.makePrivate("/a/b", "@team")
 	alice.makePrivate("/a", "@team")
 	alice.ok(alice.BeginPrivate(alice.ctx, client.Rule{Path: "/d", Readers: who("bob"), Writers: who("bob")}))
-	if hidden := alice.makePrivate("/a/b/c", "bob"); hidden.Zone != "/a/b" || len(hidden.Readers) > 0 {
+	if hidden := alice.makePrivate("/a/b/c", "bob"); !reflect.DeepEqual(hidden, &client.HiddenPast{Zones: who("/", "/a/b"), Readers: who("carol")}) {
 		t.Errorf("it says %+v", hidden)
 	}
 	bob.sees("/", want)
@@ -453,4 +464,49 @@ func testAResumeFromBeforeAPrivatisationSaysThatItIsLost(t *testing.T) {
 	alice.apply(alice.file("/docs/f", "secret"))
 	th.rollBack(func() { alice.makePrivate("/docs", "alice") })
 	alice.is(alice.resume(), client.ErrLostRule)
+}
+
+func TestAResumeHidesAPastAgain(t *testing.T) {
+	th := newTheft(t)
+	alice := th.alice
+	epoch := alice.apply(alice.file("/docs/f", "secret"), alice.file("/public", "x")).Epoch
+	alice.apply(client.Remove("/docs/f"))
+	th.rollBack(func() { alice.makePrivate("/docs", "alice") })
+	alice.ok(alice.resume())
+	must(th.dave.Recover(alice.ctx))
+	th.dave.reads("/public", "x")
+	request := join(th.Cluster, alice, "eve", "eve")
+	alice.is(alice.Enrol(alice.ctx, request), client.ErrInvalid)
+	alice.ok(alice.ReplaceKeys(alice.ctx))
+	alice.ok(alice.Enrol(alice.ctx, request))
+	eve := as(t, th.Cluster, "eve")
+	eve.reads("/public", "x")
+	_, _, err := must(eve.ViewAt(eve.ctx, epoch)).ReadFile(eve.ctx, "/docs/f")
+	eve.is(err, client.ErrPermission)
+}
+
+// /proj had files under the root's keys, and was emptied to get keys of its own for everyone.
+func TestThePastFromBeforeAnOuterZoneIsHiddenToo(t *testing.T) {
+	for _, dir := range who("/proj/keys", "/proj") {
+		t.Run(dir, func(t *testing.T) {
+			cluster, alice, _ := start(t, 1)
+			fill := func() uint64 {
+				return alice.apply(client.Mkdir("/proj/keys", none), alice.file("/proj/keys/k", "secret")).Epoch
+			}
+			alice.apply(client.Mkdir("/proj", none))
+			first := fill()
+			alice.apply(client.RemoveAll("/proj/keys"))
+			alice.ok(alice.rule("/proj", who(client.Everyone), who(client.Everyone), false))
+			second := fill()
+			if hidden := alice.makePrivate(dir, "alice"); hidden == nil || hidden.Zones[0] != "/" {
+				t.Errorf("it says %+v", hidden)
+			}
+			alice.reads("/proj/keys/k", "secret")
+			eve := enrolDevice(cluster, alice, "eve", "eve")
+			for _, epoch := range []uint64{first, second} {
+				_, _, err := must(eve.ViewAt(eve.ctx, epoch)).ReadFile(eve.ctx, "/proj/keys/k")
+				eve.is(err, client.ErrPermission)
+			}
+		})
+	}
 }

@@ -116,6 +116,9 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 				if len(r.Queries) > 1 {
 					a.dir = c.dirOf(path, &at, reading)
 				}
+				if at.isBeforeBreak && v.epoch > 0 {
+					return c.showPresentXattrs(ctx, path, &a)
+				}
 				return nil
 			}
 			policy = reading.Policy // the keys have changed, and perhaps the tags

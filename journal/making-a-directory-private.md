@@ -31,4 +31,6 @@ Readers hold both chains meanwhile. A newcomer would need both too, so `approve`
 So the directory first gets a plain rule, across which no link can be made, and is checked after that.
 
 **An empty directory that has had files** gets the same break, since that is how people were told to do it. The log of its path decides, with those of the paths that it came from.
+An independent test then found four faults, all from looking only at today's zone above: a zone further out that once held the files, its readers missing from the report,
+a `resume` that dropped a break, and zones inside whose past was lost for want of the outer zone's old key, though only its tags were needed.
 A first draft took any rename for a past, which would have cost newcomers all history whenever somebody named a "New folder".

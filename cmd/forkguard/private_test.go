@@ -20,7 +20,8 @@ func TestAFirstImportIsMadePrivateAfterwards(t *testing.T) {
 
 	s.ok(newcomer + "dave join --user dave $(alice invite) >request 2>said; heard said >prints; alice approve --fingerprints prints request")
 	s.prints(newcomer+"dave cat /f; dave log /f | wc -l", "open\n1\n")
-	for _, past := range []string{"cat --at first /keys/k", "ls --at first /old", "get -r --at first / got", "diff --from first /", "restore --at first /keys"} {
+	s.prints(newcomer+"dave diff --from first / | cut -c1", "?\n")
+	for _, past := range []string{"cat --at first /keys/k", "ls --at first /old", "get -r --at first / got", "restore --at first /keys"} {
 		s.exits(1, newcomer+"dave "+past, "before a directory was made private")
 	}
 }

@@ -21,6 +21,9 @@ func newRekey(a *app) *cobra.Command {
 				return c.ReplaceKeys(ctx)
 			}
 			hidden, err := c.HidePast(ctx, remote(private))
+			if hidden == nil && err == nil {
+				a.say("Nothing to hide: the history that is kept shows no file in it from before it was private.")
+			}
 			a.sayHiddenPast(remote(private), hidden)
 			return err
 		})
@@ -38,8 +41,8 @@ func (a *app) sayHiddenPast(dir string, hidden *client.HiddenPast) {
 	if hidden == nil {
 		return
 	}
-	dir, zone := printable(dir), printable(hidden.Zone)
-	a.say("Devices and tokens that are added from now on, but for administrators', can read nothing of the past of %s, nor of the rest of %s.", dir, zone)
+	dir, zone := printable(dir), printable(strings.Join(hidden.Zones, " and "))
+	a.say("Devices and tokens that are added from now on, but for administrators', can read nothing of what %s held before it was private, nor what the rest of %s held then.", dir, zone)
 	a.say("What %s has held until now can still be read by its readers and the administrators, by any device or token that has ever had the keys of %s,", dir, zone)
 	if len(hidden.Readers) == 0 {
 		a.say("and by no other present user.")
