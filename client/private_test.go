@@ -510,3 +510,20 @@ func TestThePastFromBeforeAnOuterZoneIsHiddenToo(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobThatHasNotHeardOfABreakGoesOn(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/out", none), client.Mkdir("/keys", none), alice.file("/keys/k", "secret"))
+	token := must2(bob.CreateToken(bob.ctx, client.TokenSpec{Dirs: who("/out"), SharedKeys: true, TTL: time.Hour, Confirm: client.ConfirmBySeal}))
+	home := must(client.NewJob(t.TempDir(), token, "job"))
+	save := func(name string) {
+		job := user{must(client.Open(bob.ctx, client.Options{Home: home})), t, bob.ctx}
+		job.apply(client.Write(name, nil, none))
+		job.ok(job.Close(job.ctx))
+	}
+	alice.ok(alice.ReplaceKeys(alice.ctx))
+	save("/out/before")
+	alice.makePrivate("/keys", "alice")
+	save("/out/after")
+	alice.lists("/out", "after", "before")
+}

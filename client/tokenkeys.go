@@ -262,6 +262,8 @@ func (k *keyring) findForJob(caller context.Context, known secret.Set, p *state.
 		switch {
 		case !reading.Policy.MayReach(t.Maker, p.Rules[key.Zone].Path):
 			return nil, errNotReader
+		case isWithheld(reading.Policy, key): // the caller's policy was old, and it tries again with a fresh one
+			return nil, errBeforeBreak
 		case isLast:
 			return nil, errTokenLacksKey
 		}
