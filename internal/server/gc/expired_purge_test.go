@@ -72,6 +72,7 @@ func leakAndExpire(ctx context.Context, t *testing.T, c *inproc.Cluster) (first 
 }
 
 func TestAPurgeSucceedsOnlyWhileEveryNodeHasFreedWhatExpired(t *testing.T) {
+	skip.Slow(t)
 	t.Parallel()
 	c := inproc.Start(t, 3)
 	ctx := patient(t)
