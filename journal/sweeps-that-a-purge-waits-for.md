@@ -13,7 +13,7 @@ That is the servers' own word, which is enough: a dishonest one can keep the cip
 | While the horizon is warm, the ledger keeps all from the checkpoint before it, and sweeps kept those files. | A node claims only that checkpoint. Once the horizon is at rest, it sweeps by the states that clients may ask for, and the recent scratch files. |
 | The caches of other nodes kept it, in memory and with S3 on disk. | Each sweep clears the first, and drops garbage from the second. |
 | A restart brings back freed blocks whose packs were not rewritten, and takes them for new. | The figure is not kept over a restart, and counts no time before it. |
-| When retention grows, the next round may be a day away, or never come. | Rounds keep their old pace until they have caught up, and spare all that was used after the change. |
+| When retention grows, the next round may be a day away, or never come. | Rounds keep their old pace until they have caught up, and spare all that was used after the horizon. Sparing only what was used after the change made an open upload void, since its client goes by the new period at once. |
 
 Sweeping by the served states in every round would be simpler. It was not tried, since it reads the whole tree a second time, and with a retention of more than five minutes the horizon is cold, where sweeps are exact already.
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,6 +154,9 @@ func (c *Collector) pace(policy *state.Policy) schedule {
 	s := c.slowdown.pace(now, scheduleOf(policy), max(c.Swept.Load(), 1) >= c.Ledger.History.Horizon())
 	if len(c.growth) == 0 || c.slowdown.at.Equal(now) {
 		c.growth.add(now, size)
+	}
+	if c.slowdown.at.Equal(now) {
+		c.slowdown.before = slices.Clone(c.growth)
 	}
 	return s
 }

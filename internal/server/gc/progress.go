@@ -27,6 +27,15 @@ func (g *growth) sizeBy(t time.Time) uint64 {
 	return (*g)[0].size
 }
 
+// atLatest holds a time back to when the history was first seen with some size.
+func (g growth) atLatest(t time.Time, size uint64) time.Time {
+	first := slices.IndexFunc(g, func(s sighting) bool { return s.size >= size })
+	if first >= 0 && g[first].by.Before(t) {
+		return g[first].by
+	}
+	return t
+}
+
 func (g *growth) add(now time.Time, size uint64) {
 	const most = 64 // which only rounds that fail can reach
 	if len(*g) == most {
@@ -36,10 +45,12 @@ func (g *growth) add(now time.Time, size uint64) {
 }
 
 // A slowdown keeps rounds at their former pace after the policy has made them rarer, or ended them, until they
-// have freed what had expired by then. Those rounds spare all that was used after the change.
+// have freed what had expired by then. Clients keep their uploads alive by the new period at once,
+// so those rounds spare all that was used after the horizon.
 type slowdown struct {
 	former schedule
 	at     time.Time // of the change; zero unless one is under way
+	before growth    // as it was then
 }
 
 // pace returns the schedule to go by, given the policy's.

@@ -33,7 +33,7 @@ func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, hor
 			reached, kept = horizon, c.servedContents(recent)
 		}
 	}
-	freed, err = c.sweep(ctx, idleSince.Add(margin), kept)
+	freed, err = c.sweep(ctx, c.slowdown.before.atLatest(idleSince, reached).Add(margin), kept)
 	if err == nil {
 		c.Swept.Store(max(c.Swept.Load(), min(reached, idle)))
 	}
