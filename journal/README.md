@@ -59,6 +59,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [a-policy-of-25000](a-policy-of-25000.md): shared lists, one signature for each signer, and a newcomer's first read.
 - [quotas](quotas.md): counters in the registry; hard links, overflow and false sizes.
 - [two-kinds-of-token](two-kinds-of-token.md): the maker signs whether jobs wait for colleagues, or only seal.
+- [making-a-directory-private](making-a-directory-private.md): new keys that lead to no earlier ones.
 
 ## Forks and the past
 
@@ -76,6 +77,9 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [wrong-clocks](wrong-clocks.md): expiry that no single clock can hurry.
 - [a-note-carries-its-endorsements](a-note-carries-its-endorsements.md) (replaced): proving nodes and root keys that a note's reader has not seen.
 - [purging](purging.md): erasing one file's contents from packs, the log and the bucket.
+- [a-person-confirms-the-first-root-keys](a-person-confirms-the-first-root-keys.md): one step in place of endorsements and sponsors.
+- [a-rename-and-its-refill-as-one-update](a-rename-and-its-refill-as-one-update.md): saving again under a quota, with no forecast.
+- [sweeps-that-a-purge-waits-for](sweeps-that-a-purge-waits-for.md): erasing versions that have expired.
 
 ## Ordering
 
@@ -88,6 +92,8 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [slow-machines](slow-machines.md): a slow node gives up the lead or its clients.
 - [overload-and-floods](overload-and-floods.md): an overload's backlog stays in the devices, a flood gets a window, and voters stand back for a rival.
 - [parcels-in-the-log](parcels-in-the-log.md): small blocks go only to voters and owners.
+- [a-copy-of-the-last-sync](a-copy-of-the-last-sync.md): telling rot from a torn write on a sole node.
+- [founding-is-an-act](founding-is-an-act.md): why a copied folder begins no second history.
 
 ## Storage
 
@@ -104,6 +110,8 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [failure-zones](failure-zones.md): surviving the loss of a zone.
 - [scratch-directories](scratch-directories.md): freeing what a cache evicts.
 - [compaction-filled-a-full-disk](compaction-filled-a-full-disk.md): beginning no copy that does not fit.
+- [deleting-by-version](deleting-by-version.md): why no late delete can remove a live block from S3.
+- [the-parts-of-a-ledger](the-parts-of-a-ledger.md): splitting one type by job.
 
 ## Speed
 
@@ -154,6 +162,9 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [finding-a-tree-unchanged](finding-a-tree-unchanged.md): listings kept by their hashes; the comparison with rsync.
 - [walking-a-tree-from-afar](walking-a-tree-from-afar.md): leases at the first read, subtrees by hash, and partial leases beside a writer.
 - [what-a-writer-waits-for](what-a-writer-waits-for.md): reads and requests for each file, and their seven causes.
+- [an-open-shows-every-save-or-fails](an-open-shows-every-save-or-fails.md): an unsaved draft beside another machine's save.
+- [outsiders-only-read](outsiders-only-read.md): callers from outside the mount's PID namespace.
+- [refusing-mistyped-exclusions](refusing-mistyped-exclusions.md): patterns that cannot mean what they say.
 
 ## Testing
 
@@ -173,3 +184,4 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [load-checking-answers](load-checking-answers.md): checking millions of answers.
 - [lying-about-pins](lying-about-pins.md): the hostile servers and the simulator under pins.
 - [each-mount-test-has-a-process](each-mount-test-has-a-process.md): another test's child held descriptors; how CI was shortened.
+- [two-tiers-of-tests](two-tiers-of-tests.md): a fast tier in fake time, and the stages of CI.

@@ -66,6 +66,7 @@ The manual lists those that are [still open](../../docs/known-issues.md).
 - [A failed removal landed much later](a-failed-removal-landed-much-later.md)
 - [A failed sync of the ledger's log made a node panic](a-failed-sync-made-a-node-panic.md)
 - [A failed write changed earlier bytes](a-failed-write-changed-earlier-bytes.md)
+- [A failed write spoiled a spliced page](a-failed-write-spoiled-a-spliced-page.md)
 - [A failed write undid another machine's save](a-failed-write-undid-another-machines-save.md)
 - [A home that failed for a moment left a gap in the order of updates](a-failing-home-left-a-gap-in-the-order.md)
 - [A write error on the home's disk had zeros saved](a-failing-home-saved-zeros.md)
@@ -84,6 +85,7 @@ The manual lists those that are [still open](../../docs/known-issues.md).
 - [A former sweeper's trash is never emptied](a-former-sweepers-trash-is-never-emptied.md)
 - [A founder with an empty or old disk started a second history](a-founder-started-a-second-history.md)
 - [A fourth node dropped the last good copy of a block](a-fourth-node-dropped-the-last-good-copy.md)
+- [A fresh view had expired](a-fresh-view-had-expired.md)
 - [A bucket that had reached its quota was never collected](a-full-bucket-was-never-collected.md)
 - [A node with a full disk and a bad bit in an old record did not start](a-full-disk-and-an-old-bad-bit-stopped-a-node.md)
 - [A full disk kept other nodes from draining](a-full-disk-kept-other-nodes-from-draining.md)
