@@ -38,6 +38,8 @@ Two mistakes showed only once whole packages ran:
 A test moved if it mounts, runs a campaign, an attack or a search, or by itself took over two or three seconds of CPU or of idle waiting. Most tests of the command line moved too.
 They are marked with `skip.Slow`, not with a tag on their files, since files share helpers. No assertion changed, and a list of all tests' names before and after each commit lost none.
 
+The fast tier has not yet been timed on two cores. On 32 busy ones it passed in 251 s and 1,110 CPU seconds, with linking and vet, before some 60 more long tests left it.
+
 ## CI is still slow
 
 The aim was 15 minutes. These are the stages, run in turn:
