@@ -42,3 +42,4 @@ Independent reviews of the code and the tests, and records of checks against the
 - [What the fixes after c5aac43 cost](what-the-fixes-after-c5aac43-cost.md)
 - [Deleted tests and their successors](deleted-tests-and-their-successors.md)
 - [The model of contents was relaxed](the-model-of-contents-was-relaxed.md)
+- [A review of the tests that changed after 2f4f95cf](reviewing-the-tests-that-changed-after-2f4f95cf.md): an upload that a longer retention made void, and a limit that is an open bug again.
