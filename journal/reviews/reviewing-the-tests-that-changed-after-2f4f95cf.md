@@ -20,7 +20,6 @@ Those rounds now spare all that was used after the horizon. `TestAnUploadOutlast
 | The mounts' recorder excuses an overtaken rewrite | **Right, but too wide.** The manual allows `EIO` only in named cases, chiefly a lock on the rival's mount. The rule excuses any overlap, even in a run with no locks, where the last to close must win. It should demand a lock on that mount. |
 | After a purge has succeeded, a restart brings an expired version back for up to three rounds, and one from just before a snapshot may stay | **Not agreed as limits.** It is what is left of "a purge does not erase a version that has expired", and can be fixed: rewrite those packs, and sweep by the served states. `space.md` is true, but neither has a test that reads the version. |
 | With two zones, reads go on in one, and their readers raise the alarm if that zone is then lost | Agreed, as nothing confirmed is lost and `operating.md` says so. With two nodes in each, reads used to stop instead. No test asserts this alarm. |
-| The list of promises calls rows broken by tests that are gone or now pass | To be brought up to date. |
 
 ## Agreed
 
