@@ -59,10 +59,17 @@ func (s *pastSearch) search(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
+	var oldest *Info // the directory that was there at the horizon, whose earlier names nothing shows
+	if n := len(versions); n > 0 && versions[n-1].Action == "" && versions[n-1].Info.IsDir() {
+		oldest = versions[n-1].Info
+	}
 	for _, size := range sizes {
 		var since *Info
 		if i := slices.IndexFunc(versions, func(v Version) bool { return size == 0 || v.Epoch <= size }); i >= 0 {
 			since = versions[i].Info
+		}
+		if size != 0 && size < log.Horizon {
+			since = oldest
 		}
 		if err := s.look(ctx, dir, size, since); err != nil {
 			return err
@@ -123,14 +130,16 @@ func (s *pastSearch) statesToSee(ctx context.Context, versions []Version, horizo
 	return slices.Compact(sizes), err
 }
 
-// look notes the zone of a directory in a state, if it holds something there or has done so since a version,
-// which may be nil. Its ChangeTime moves whenever a name comes or goes.
+// look notes the zone of a directory in a state, unless that shows it as empty and as it was in a version, which may be nil.
+// Its ChangeTime moves whenever a name comes or goes. A snapshot that lacks the version's directory may have it under another name.
 func (s *pastSearch) look(ctx context.Context, dir string, size uint64, since *Info) error {
 	a, err := (&View{client: s.client, epoch: size}).query(ctx, dir, format.Query{Kind: format.Stat}, device.ReadRequest{ShowsUnprotected: true})
-	if err != nil || a.Status != format.OK || a.Entry.Kind != format.Dir {
+	if err != nil {
 		return err
 	}
-	if isUntouched := since == nil || a.Entry.Ctime == since.ChangeTime.UnixNano(); isUntouched && a.Tree == (format.Hash{}) {
+	isThere := a.Status == format.OK && a.Entry.Kind == format.Dir
+	isUntouched := since == nil || !since.IsDir() || isThere && uint64(a.Entry.ID) == since.ID && a.Entry.Ctime == since.ChangeTime.UnixNano()
+	if isUntouched && (!isThere || a.Tree == format.Hash{}) {
 		return nil
 	}
 	zone := a.policy.Zone(a.tags)

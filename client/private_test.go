@@ -518,6 +518,7 @@ func TestAJobThatHasNotHeardOfABreakGoesOn(t *testing.T) {
 	home := must(client.NewJob(t.TempDir(), token, "job"))
 	save := func(name string) {
 		job := user{must(client.Open(bob.ctx, client.Options{Home: home})), t, bob.ctx}
+		must2(job.ReadDir(job.ctx, "/out"))
 		job.apply(client.Write(name, nil, none))
 		job.ok(job.Close(job.ctx))
 	}
@@ -526,4 +527,16 @@ func TestAJobThatHasNotHeardOfABreakGoesOn(t *testing.T) {
 	alice.makePrivate("/keys", "alice")
 	save("/out/after")
 	alice.lists("/out", "after", "before")
+}
+
+func TestThePastThatOnlyASnapshotHasUnderAnotherNameIsHidden(t *testing.T) {
+	cluster, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/earlier", none), alice.file("/earlier/k", "secret"))
+	alice.keepSnapshot("old")
+	alice.apply(client.Remove("/earlier/k"), client.Rename("/earlier", "/keys"))
+	alice.expireHistory(cluster)
+	alice.makePrivate("/keys", "alice")
+	eve := enrolDevice(cluster, alice, "eve", "eve")
+	_, _, err := must(eve.ViewSnapshot(eve.ctx, "old")).ReadFile(eve.ctx, "/earlier/k")
+	eve.is(err, client.ErrPermission)
 }
