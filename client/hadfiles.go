@@ -144,8 +144,11 @@ func (s *pastSearch) look(ctx context.Context, dir string, size uint64, since *I
 	}
 	zone := a.policy.Zone(a.tags)
 	s.newest[zone.ID] = max(s.newest[zone.ID], a.policy.NewestKey(zone.ID).ID)
-	for _, former := range a.policy.FormerZones(zone) { // each got a break when it was left
-		if _, isNoted := s.newest[former]; !isNoted {
+	firstKey := func(id format.RuleID) int {
+		return slices.IndexFunc(a.policy.Keys, func(k format.ZoneKey) bool { return k.Zone == id })
+	}
+	for _, former := range a.policy.FormerZones(zone) { // each that is older got a break when it was left
+		if _, isNoted := s.newest[former]; !isNoted && firstKey(former) < firstKey(zone.ID) {
 			s.newest[former] = 0
 		}
 	}
