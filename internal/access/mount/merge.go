@@ -253,11 +253,11 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 		if err != nil {
 			return err
 		}
-		undoesEarlierHolder, err := overtaking{f, n, newest}.undoesPreviousHolder(ctx)
+		undoesTurn, err := overtaking{f, n, newest}.undoesEarlierTurn(ctx)
 		if err != nil {
 			return err
 		}
-		if d.mayReplace(&newest) && !undoesHolder && !undoesEarlierHolder {
+		if d.mayReplace(&newest) && !undoesHolder && !undoesTurn {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			d.replaces = &newest

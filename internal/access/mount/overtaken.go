@@ -70,30 +70,39 @@ func (o overtaking) draftReplacesIt(ctx context.Context) (bool, error) {
 	return o.draftFollowsIt(ctx)
 }
 
-// editRacesWithIt reports whether the draft is an edit that would replace the newer version, with nothing to show that their writers
-// took turns. If they did, the edit's old bytes must not pass for that version's. A turn shows as a lock, or as an edit that began after
-// its device had heard of the other save, as it has once it has made a lock's directory.
+// editRacesWithIt reports whether the draft is an edit that would replace the newer version, with nothing to show that their writers took turns.
 func (o overtaking) editRacesWithIt(ctx context.Context) (bool, error) {
 	f, n, d := o.fs, o.node, o.node.draft
-	if d.merges() || d.mayBeAppends() || f.isBehind(n) || !d.mayReplace(&o.newer) {
+	isUndated := d.mapped && d.follows == 0
+	if isUndated || d.merges() || d.mayBeAppends() || f.isBehind(n) || !d.mayReplace(&o.newer) {
 		return false, nil
 	}
-	if wasHeardOf, err := f.wasSavedBy(ctx, n, &o.newer, d.follows); wasHeardOf || err != nil {
+	if tookTurns, err := o.undoesEarlierTurn(ctx); tookTurns || err != nil {
 		return false, err
 	}
 	wasLocked, err := f.mayBeFencedSince(ctx, n, new(d.base.Info()))
 	return !wasLocked && err == nil, err
 }
 
-// undoesPreviousHolder reports whether the draft is an edit under a lock that would replace what was written under one.
-// A rewrite by a holder's child, or by a command, shows only in the history.
-func (o overtaking) undoesPreviousHolder(ctx context.Context) (bool, error) {
-	d := o.node.draft
+// undoesEarlierTurn reports whether the draft is an edit whose old bytes would replace the work of a writer whose turn came before.
+// That shows as a lock on both sides, or as a save that the device had heard of before the edit began, as it has once it has made a lock's directory.
+func (o overtaking) undoesEarlierTurn(ctx context.Context) (bool, error) {
+	f, n, d := o.fs, o.node, o.node.draft
 	base := d.base.Info()
-	if d.isRewrite() || len(d.holders)+len(d.employers) == 0 || base.Tree == o.newer.Tree || !d.mayReplace(&o.newer) {
+	overwritesAll := len(extentsOutside(client.Extent{End: max(d.kept, o.newer.Size)}, d.written)) == 0
+	if d.isRewrite() || overwritesAll && !d.mapped || base.Tree == o.newer.Tree || !d.mayReplace(&o.newer) {
 		return false, nil
 	}
-	return o.fs.mayBeFencedSince(ctx, o.node, &base)
+	var wasHeardOf bool
+	err := f.client.Log(f.pathOf(n)).EachOfFile(ctx, func(v client.Version) bool {
+		isBase := v.Info.Tree == base.Tree
+		wasHeardOf = !isBase && v.Epoch <= d.follows
+		return !isBase && !wasHeardOf
+	})
+	if err != nil || wasHeardOf || len(d.holders)+len(d.employers) == 0 {
+		return wasHeardOf, err
+	}
+	return f.mayBeFencedSince(ctx, n, &base)
 }
 
 // draftFollowsIt reports whether the draft is a rewrite that was written after the newer version, and overwrites all of that.
