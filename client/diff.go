@@ -36,7 +36,7 @@ type Difference struct {
 // attributes do, or it is a file with another ModTime. The cost follows what has
 // changed, not the size of the tree or of any directory.
 func (v *View) Diff(ctx context.Context, to *View, name string, visit func(Difference) error) error {
-	return v.diff(ctx, to, name, alike, visit)
+	return v.diffWith(ctx, to, name, differ{skip: alike, visit: visit, byName: true})
 }
 
 // DiffEntries is Diff that visits every entry that has changed in any way, such as in its
@@ -46,7 +46,11 @@ func (v *View) DiffEntries(ctx context.Context, to *View, name string, visit fun
 }
 
 func (v *View) diff(ctx context.Context, to *View, name string, skip func(before, after *Info) bool, visit func(Difference) error) error {
-	d := differ{client: v.client, at: [2]uint64{v.epoch, to.epoch}, skip: skip, visit: visit}
+	return v.diffWith(ctx, to, name, differ{skip: skip, visit: visit})
+}
+
+func (v *View) diffWith(ctx context.Context, to *View, name string, d differ) error {
+	d.client, d.at = v.client, [2]uint64{v.epoch, to.epoch}
 	var (
 		infos [2]*Info
 		tags  format.Path
@@ -70,6 +74,9 @@ func (v *View) diff(ctx context.Context, to *View, name string, skip func(before
 		return fail("diff", name, err)
 	}
 	if infos[0] != nil && infos[1] != nil && !slices.Equal(paths[0], paths[1]) {
+		if d.isRetagged(paths[0], paths[1]) {
+			return d.retagged(ctx, path.Clean(name), infos[0], infos[1])
+		}
 		// A directory above was emptied and got other keys, so these are two entries of one name.
 		if err := d.entry(ctx, path.Clean(name), paths[0], infos[0], nil); err != nil {
 			return err
@@ -85,6 +92,7 @@ type differ struct {
 	skip   func(before, after *Info) bool
 	visit  func(Difference) error
 	then   [2]*state.Policy
+	byName bool // a name that has only got a new tag is one entry, and not a removal and an addition
 }
 
 // checkProtected holds both states of each protected directory below some paths against
@@ -174,6 +182,11 @@ func (d *differ) entry(ctx context.Context, name string, tags format.Path, befor
 	}
 	for i := 0; err == nil && i < len(pairs); i++ {
 		p := &pairs[i]
+		if i+1 < len(pairs) && p.comesBackAs(&pairs[i+1]) && d.isRetagged(append(slices.Clip(tags), p.tag), append(slices.Clip(tags), pairs[i+1].tag)) {
+			i++
+			err = d.retagged(ctx, path.Join(name, p.name), p.infos[0], pairs[i].infos[1])
+			continue
+		}
 		err = d.entry(ctx, path.Join(name, p.name), append(slices.Clip(tags), p.tag), p.infos[0], p.infos[1])
 	}
 	return err

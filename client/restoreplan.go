@@ -71,7 +71,7 @@ func (p *restorePlan) differences(ctx context.Context) (steps []restoreStep, _ e
 		tag  format.Tag
 	}
 	removals := map[place]int{}
-	err := p.now.Diff(ctx, p.view, p.name, func(d Difference) error {
+	err := p.now.diff(ctx, p.view, p.name, alike, func(d Difference) error {
 		p.progress(0)
 		if d.Unreadable {
 			p.omit(d.Path, d.After, d.why)

@@ -134,3 +134,25 @@ func TestRevokingAThiefAndRepeatingARuleMendsHisTags(t *testing.T) {
 	alice.ok(alice.rule("/keys", who("carol"), who("alice", "carol"), false))
 	s.checkShutOut()
 }
+
+func TestADiffPairsANameThatHasComeBackUnderANewTag(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/deals", none))
+	alice.ok(alice.rule("/deals", who("alice", "bob"), who("alice"), false))
+	alice.apply(alice.file("/deals/f", "x"), client.Mkdir("/deals/d", none), alice.file("/deals/d/same", "x"), alice.file("/deals/d/edited", "x"))
+	old := alice.keepSnapshot("old")
+	alice.apply(client.Remove("/deals/f"), client.RemoveAll("/deals/d"))
+	alice.ok(alice.rule("/deals", who("alice"), who("alice"), false))
+	alice.ok(old.Restore(alice.ctx, "/deals", nil))
+	alice.apply(alice.file("/deals/d/edited", "y"))
+	for _, top := range who("/", "/deals/d") {
+		var got []string
+		alice.ok(old.Diff(alice.ctx, must(alice.View(alice.ctx)), top, func(d client.Difference) error {
+			got = append(got, fmt.Sprint(d.Path, " ", d.Before != nil, d.After != nil))
+			return nil
+		}))
+		if !slices.Equal(got, who("/deals/d/edited true true")) {
+			t.Errorf("%s differs in %q", top, got)
+		}
+	}
+}
