@@ -21,6 +21,7 @@ func (j *judge) judgeFailures(record []event) {
 		lostLocks[m.Name] = j.timesOfLostLocks(m)
 	}
 	files := groupBy(record, byPath)
+	locking := where(record, func(e event) bool { return e.Granted != 0 || e.Workload == "sqlite" })
 	for _, e := range record {
 		isDuring := func(at moment) bool { return e.Start-clockSlack <= at && at <= e.End+clockSlack }
 		lostLease := slices.ContainsFunc(j.kept[e.Machine], func(k keptChanges) bool { return k.at < e.End })
@@ -31,7 +32,7 @@ func (j *judge) judgeFailures(record []event) {
 			patience.judged++
 		case slices.ContainsFunc(lostLocks[e.Machine], isDuring):
 			bystanders.check(lostLease || j.keptBytes(e), "%v", e)
-		case e.Unsaved != nil && wasOvertaken(e, files[e.Path]):
+		case e.Unsaved != nil && wasOvertaken(e, files[e.Path], locking):
 			rewrites.check(lostLease || j.keptBytes(e), "%v", e)
 		default:
 			patience.check(lostLease, "%v", e)
@@ -39,16 +40,24 @@ func (j *judge) judgeFailures(record []event) {
 	}
 }
 
-// wasOvertaken reports whether e rewrote a file while another machine did.
-func wasOvertaken(e event, sameFile []event) bool {
+// wasOvertaken reports whether e rewrote a file while another machine did, on which some program held a lock.
+func wasOvertaken(e event, sameFile, locking []event) bool {
 	// What a killed mount has signed is sent by the next one, which may itself have to wait for the nodes.
 	const resentWithin = moment(15 * time.Second)
 	return e.Op == "write" && slices.ContainsFunc(sameFile, func(rival event) bool {
 		if rival.Op != "write" || rival.Machine == e.Machine || rival.Outcome == refused {
 			return false
 		}
-		return rival.Start < e.End && e.Start < min(rival.settled(), rival.End+resentWithin)
+		overlaps := rival.Start < e.End && e.Start < min(rival.settled(), rival.End+resentWithin)
+		return overlaps && slices.ContainsFunc(locking, rival.mayBeFencedBy)
 	})
+}
+
+// mayBeFencedBy reports whether the lock of another event was held on e's mount during e.
+func (e event) mayBeFencedBy(holder event) bool {
+	// A lock that ends with the last close is released after that call, once the nodes answer.
+	const releasedWithin = moment(10 * time.Second)
+	return holder.Machine == e.Machine && holder.Start < e.End && e.Start < holder.End+releasedWithin
 }
 
 // timesOfLostLocks returns when a mount has logged that it has a lost lock, which fences all of its programs.
