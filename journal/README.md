@@ -59,6 +59,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [a-policy-of-25000](a-policy-of-25000.md): shared lists, one signature for each signer, and a newcomer's first read.
 - [quotas](quotas.md): counters in the registry; hard links, overflow and false sizes.
 - [two-kinds-of-token](two-kinds-of-token.md): the maker signs whether jobs wait for colleagues, or only seal.
+- [hiding-new-names](hiding-new-names.md): tags that a former reader cannot work out.
 - [making-a-directory-private](making-a-directory-private.md): new keys that lead to no earlier ones.
 
 ## Forks and the past
