@@ -37,8 +37,29 @@ func (c *Client) Find(ctx context.Context, seen Sighting) (string, Info, error) 
 	if err != nil {
 		return "", Info{}, fail("find", seen.Path, err)
 	}
-	from.tags = c.tagsAsSeen(ctx, seen, from.tags)
-	question := wire.Find{ID: format.Stamp(seen.ID), Path: from.tags, At: seen.Epoch, Linked: seen.Linked}
+	tags := c.tagsAsSeen(ctx, seen, from.tags)
+	at, info, failure := c.findFrom(ctx, seen, tags)
+	// A name that was gone at a Retag has another tag now than when it was seen.
+	for policy := c.device.KnownPolicy(); errors.Is(failure, ErrUntraced) && len(policy.Retags) > 0; {
+		began, before, err := c.lastChangeOfTags(ctx, policy, tags, len(tags))
+		if err != nil || before == nil || began < seen.Epoch {
+			break
+		}
+		then, err := c.keys.locate(ctx, before, seen.Path)
+		if err != nil {
+			break
+		}
+		if policy = before; !slices.Equal(then.tags, tags) {
+			tags = then.tags
+			at, info, failure = c.findFrom(ctx, seen, tags)
+		}
+	}
+	return at, info, failure
+}
+
+// findFrom is Find for an entry that was seen at some tags.
+func (c *Client) findFrom(ctx context.Context, seen Sighting, from format.Path) (string, Info, error) {
+	question := wire.Find{ID: format.Stamp(seen.ID), Path: from, At: seen.Epoch, Linked: seen.Linked}
 	const maxTries = 16 // The entry can move again between an answer and its proof.
 	for range maxTries {
 		claim, err := c.device.Find(ctx, question)
@@ -49,10 +70,10 @@ func (c *Client) Find(ctx context.Context, seen Sighting) (string, Info, error) 
 			break
 		}
 		if claim.RemovedBy != 0 {
-			return "", Info{}, fail("find", seen.Path, c.confirmRemoval(ctx, seen, from.tags, claim))
+			return "", Info{}, fail("find", seen.Path, c.confirmRemoval(ctx, seen, from, claim))
 		}
 		at, info, err := c.statByTags(ctx, claim.Path)
-		if err == nil && isSighted(c.device.KnownPolicy(), seen, from.tags, claim.Path, &info) {
+		if err == nil && isSighted(c.device.KnownPolicy(), seen, from, claim.Path, &info) {
 			return at, info, nil
 		}
 		if err != nil && !errors.Is(err, ErrNotExist) && !errors.Is(err, ErrNotDir) {

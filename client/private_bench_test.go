@@ -8,7 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
-// BenchmarkHidePast includes the two seconds for which a change of keys waits.
+// BenchmarkHidePast includes twice the two seconds for which a change of keys or tags waits.
 func BenchmarkHidePast(b *testing.B) {
 	for _, dirs := range []int{20, 200} {
 		const perDir = 1000
@@ -21,9 +21,10 @@ func BenchmarkHidePast(b *testing.B) {
 				}
 				must(alice.Apply(ctx, changes...))
 			}
-			must(alice.MakePrivate(ctx, "/0", func(r *client.Rule, _ bool) error { r.Readers = who("alice"); return nil }))
-			for b.Loop() {
-				must(alice.HidePast(ctx, "/0"))
+			for dir := 0; b.Loop(); dir++ {
+				name := fmt.Sprint("/private", dir)
+				must(alice.Apply(ctx, client.Mkdir(name, none), client.Write(name+"/f", nil, none)))
+				must(alice.MakePrivate(ctx, name, func(r *client.Rule, _ bool) error { r.Readers = who("alice"); return nil }))
 			}
 		})
 	}

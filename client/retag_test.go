@@ -156,3 +156,22 @@ func TestADiffPairsANameThatHasComeBackUnderANewTag(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEntryIsFoundFromANameThatHasANewTag(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(client.Mkdir("/deals", none))
+	alice.ok(alice.rule("/deals", who("alice", "bob"), who("alice"), false))
+	alice.apply(alice.file("/deals/log", "x"), alice.file("/deals/gone", "x"))
+	moved, gone := alice.stat("/deals/log").SightingAt("/deals/log"), alice.stat("/deals/gone").SightingAt("/deals/gone")
+	unread := moved
+	unread.Epoch = 0
+	alice.apply(client.Rename("/deals/log", "/deals/log.1"), client.Remove("/deals/gone"))
+	alice.ok(alice.rule("/deals", who("alice"), who("alice"), false))
+	for _, seen := range []client.Sighting{moved, unread} {
+		if at, _, err := alice.Find(alice.ctx, seen); at != "/deals/log.1" {
+			t.Errorf("from epoch %d it is found at %q: %v", seen.Epoch, at, err)
+		}
+	}
+	_, _, err := alice.Find(alice.ctx, gone)
+	alice.is(err, client.ErrNotExist)
+}

@@ -34,3 +34,6 @@ So the directory first gets a plain rule, across which no link can be made, and 
 An independent test then found four faults, all from looking only at today's zone above: a zone further out that once held the files, its readers missing from the report,
 a `resume` that dropped a break, and zones inside whose past was lost for want of the outer zone's old key, though only its tags were needed.
 A first draft took any rename for a past, which would have cost newcomers all history whenever somebody named a "New folder".
+
+**Rate.** With one node in the same process on 32 cores, a zone of 20,000 symlinks took 2.45 to 2.48 s in three runs, and one of 200,000 took 4.00 to 4.11 s (`BenchmarkHidePast`, at "Let a directory that has files be made private").
+Two seconds of each are the wait after a change of keys. The new tags that came later add two more.
