@@ -62,7 +62,7 @@ func (z *zoneWatch) applying(index uint64, e *logEntry) {
 	}
 	nodes := z.nodes()
 	if format.InTwoFailureZones(nodes) {
-		z.hear(e.notices, nodes)
+		z.hear(index, e.notices, nodes)
 	} else if z.owed.IsZero() {
 		return
 	}
@@ -76,10 +76,13 @@ func (z *zoneWatch) applying(index uint64, e *logEntry) {
 	z.changed = make(chan struct{})
 }
 
-func (z *zoneWatch) hear(notices []syncNotice, nodes []format.Node) {
+func (z *zoneWatch) hear(index uint64, notices []syncNotice, nodes []format.Node) {
 	_, before := z.slowest(nodes)
 	for _, n := range notices {
-		z.synced[n.node] = max(z.synced[n.node], n.index)
+		// A rebuild carries the old log's last entries into a new one, whose indexes begin again.
+		if n.index < index {
+			z.synced[n.node] = max(z.synced[n.node], n.index)
+		}
 	}
 	if _, after := z.slowest(nodes); after > before {
 		z.movedAt = time.Now()
