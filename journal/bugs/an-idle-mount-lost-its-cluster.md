@@ -12,3 +12,6 @@ A later test restarted the nodes first, so that the device had no session, and r
 
 **Tests.** `idle-mount-is-stranded-by-a-rolling-replacement`, and `idle-mount-is-stranded-if-its-node-restarted-before-the-replacement`, which failed in four runs of eight without its fix.
 `TestAnIdleDeviceWithNoSessionSoonAsksForNewNodes` has a clock of its own. It failed 20 runs of 20 without the shorter pause, and passed 100 of 100 with it.
+
+**It came back** on 2027-01-10, when the first scenario failed in CI. At `2f4f95cf` it failed 6 runs of 32. We read the cause from the code: a device whose session is on the last of the old nodes is sent away
+only when that leaves, and its read there races with the removal. So in a cluster of up to five, every node now sends its idle devices away when another is removed.
