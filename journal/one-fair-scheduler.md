@@ -81,6 +81,14 @@ Each figure is one run: the p99 of reads / saves, in ms. Nothing failed, or was 
 The first version had 72/104, 58/89 and 54/80 with 4,000 users, and 113/166, 115/162 and 85/126 with the six machines.
 The new `peak` shows the old fault only as one bad p99 in three. Six equally busy machines over 15 s show it far more clearly, and the cause of that difference was not sought.
 
+**After the ledger's split and the other fixes**, a new seed (9701) gave these, in turn, after a warm-up. Nothing failed, or was wrong or lost. The ranges overlap, and an operation took 400 to 453 µs of CPU on both.
+
+| trace | `eba3fa08` | `c93dc48c` |
+| --- | --- | --- |
+| `peak`, 1,000 users | 22/36, 17/25, 19/30 | 22/38, 23/37, 17/27 |
+| `peak`, 4,000 | 75/125, 44/67, 40/65 | 51/79, 45/70, 33/51 |
+| six machines make 60% of the updates | | 63/92, 68/109, 64/93 |
+
 ## Descriptors
 
 A device held five: its lock, journal and trail, its session, and for ten seconds the connection that had brought its keys. That connection now closes after 0.1 s.
