@@ -245,7 +245,8 @@ const (
 	ApplyTokens        = 6 // users can make tokens, and jobs work under them
 	ApplyBars          = 7 // a purge bars its roots first, and a job may do only what its token's maker may
 	ApplyLeavers       = 8 // keys can have a break, by which a directory with entries becomes a zone, and new names new tags
-	ApplyVersion       = ApplyLeavers
+	ApplySegments      = 9 // contents can be in segments
+	ApplyVersion       = ApplySegments
 )
 
 // Settings are the policy's single values.

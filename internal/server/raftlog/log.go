@@ -135,11 +135,11 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/13"
-	serviceBulk     wire.Service = "forkguard-order-bulk/8"
-	serviceFeed     wire.Service = "forkguard-order-feed/8"
-	serviceRelay    wire.Service = "forkguard-order-relay/7"
-	serviceSnapshot wire.Service = "forkguard-order-snapshot/7"
+	serviceControl  wire.Service = "forkguard-order-control/14"
+	serviceBulk     wire.Service = "forkguard-order-bulk/9"
+	serviceFeed     wire.Service = "forkguard-order-feed/9"
+	serviceRelay    wire.Service = "forkguard-order-relay/8"
+	serviceSnapshot wire.Service = "forkguard-order-snapshot/8"
 )
 
 // Services are those whose connections Serve takes.

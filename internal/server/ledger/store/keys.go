@@ -75,9 +75,10 @@ func Integer(n *uint64) codec.Value { return codec.Func(func(c *codec.Coder) { c
 // From version 5 on it may lack a part of its history, and the earlier ones have the same layout as a whole one. But a newer one may hold structures
 // that an older program cannot decode, or its log amendments that such a program would refuse. So each version of apply needs its own.
 // Version 7 adds the records of pins. An epoch from before has none, so nothing is rewritten.
-// Version 8 may hold tokens and the structures of jobs, version 9 epochs of format.ApplyBars, and version 10 those of format.ApplyLeavers.
+// Version 8 may hold tokens and the structures of jobs, version 9 epochs of format.ApplyBars, version 10 those of format.ApplyLeavers,
+// and version 11 those of format.ApplySegments.
 const (
-	Version       = 10
+	Version       = 11
 	OldestVersion = 2
 )
 
