@@ -164,6 +164,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [walking-a-tree-from-afar](walking-a-tree-from-afar.md): leases at the first read, subtrees by hash, and partial leases beside a writer.
 - [what-a-writer-waits-for](what-a-writer-waits-for.md): reads and requests for each file, and their seven causes.
 - [an-open-shows-every-save-or-fails](an-open-shows-every-save-or-fails.md): an unsaved draft beside another machine's save.
+- [an-edit-is-dated-by-a-read](an-edit-is-dated-by-a-read.md): edits and mapped pages whose programs take turns by any lock.
 - [outsiders-only-read](outsiders-only-read.md): callers from outside the mount's PID namespace.
 - [refusing-mistyped-exclusions](refusing-mistyped-exclusions.md): patterns that cannot mean what they say.
 

@@ -20,7 +20,7 @@ the other save was under a lock, or this device had heard of it before the edit 
 **The same loss with no open.** A holder that marked the file and called `fsync` put the old count back, if the previous holder's child had rewritten the file: such a save is not counted in the file, and shows only in its history.
 An edit under a lock now looks there before it replaces a version, and fails with a copy kept.
 The first fix left a lock made with `mkdir` to the last who closes. An independent test then lost a step that way, even right after the open had been refused. So a save now asks what an open does: had the device heard of the other version before the edit began?
-Dating a mapping's stores by when the kernel hands them over made two tests of plain races fail in some runs, so those have no date, and the last to close wins. So it may under a lock that is kept outside the file system.
+Dating a mapping's stores by when the kernel hands them over made two tests of plain races fail in some runs, so those have no date, and the last to close wins. So it may under a lock that is kept outside the file system. Both were [closed later](an-edit-is-dated-by-a-read.md).
 
 **Two more refusals.** A mapping hands over whole pages, so such a draft is laid over only if the newer version has not changed those. And a descriptor that only reads keeps its version, unless the draft is work under a lock:
 otherwise somebody else's open would give it half of each.

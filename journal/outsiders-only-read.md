@@ -20,6 +20,7 @@ Locks stay because a database's reader needs them, and an interrupted one is giv
 but any other outsider's lookup used that failure up. Now outsiders never get an inode under a second name within 5 s of the first. They get a new one, so the kernel has to ask.
 Where a new inode would lack unsaved writes or covers, the lookup fails for those 5 s.
 
-**What is left.** An outsider's store through a mapping of an inherited descriptor is saved: the kernel names no thread for any mapping's pages.
+**What is left.** An outsider's store through a mapping of an inherited descriptor is saved: the kernel names no thread for any mapping's pages, and tells no file system of `mmap`.
+Refusing it would mean refusing every mapping. None of the three outcomes can follow: a program inside has chosen the file, and a page that is saved twice is the same (`outsiders-store-through-a-passed-mapping`).
 
 **Tests.** `outsiders-read-and-change-nothing`, `hidden-thread-and-another-machine-both-win-one-rename`, and the hidden cases of `TestTheSecondLookupOfARenameThatHasLostStartsItAgain`.

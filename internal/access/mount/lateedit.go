@@ -5,7 +5,6 @@ package mount
 import (
 	"bytes"
 	"context"
-	"io"
 	"slices"
 
 	"forkguard.dev/forkguard/client"
@@ -133,12 +132,9 @@ func (f *fileSystem) mayBeFencedSince(ctx context.Context, n *node, old *client.
 func differIn(ctx context.Context, a, b *client.File, extents []client.Extent) (bool, error) {
 	for _, e := range extents {
 		for at := e.Start; at < e.End; at += draftMemory {
-			var parts [2][]byte
-			for i, version := range []*client.File{a, b} {
-				parts[i] = make([]byte, min(e.End-at, draftMemory))
-				if _, err := version.ReadAt(ctx, parts[i], at); err != nil && err != io.EOF {
-					return false, err
-				}
+			parts, err := readParts(ctx, client.Extent{Start: at, End: min(at+draftMemory, e.End)}, a, b)
+			if err != nil {
+				return false, err
 			}
 			if !bytes.Equal(parts[0], parts[1]) {
 				return true, nil

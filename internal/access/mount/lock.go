@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 // This file serves flock and fcntl. Each owner's lock on a file is a verified lock
@@ -305,6 +306,9 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 		}
 	}
 	err = cmp.Or(f.storeHolding(l, f.handle(in.Fh)), f.showNewestToAll(ctx, n), f.showNewestWAL(ctx, l, r))
+	if err == nil {
+		err = f.showNewestMapped(ctx, l, kernel.Thread(in.Pid))
+	}
 	if err != nil && !wasHeld {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -382,6 +386,29 @@ func (f *fileSystem) showNewestToAll(ctx context.Context, n *node) error {
 		f.forgetOvertaking(open, false)
 	}
 	return nil
+}
+
+// showNewestMapped brings the other files up to date that a new holder may store to through a mapping. Their
+// pages are saved whole, so with old bytes in them they could only be refused: see pagesUndo.
+func (f *fileSystem) showNewestMapped(ctx context.Context, l *fileLock, holder kernel.Thread) error {
+	files := map[*node]kernel.FileID{}
+	f.mu.Lock()
+	for _, h := range f.handles {
+		if n := h.node; h.reads && h.writes && n.hasPages && !n.isNew && n.lockedAs() != l.key.file {
+			files[n] = f.conn.FileID(n.inode())
+		}
+	}
+	f.mu.Unlock()
+	if len(files) == 0 {
+		return nil
+	}
+	mapped := holder.SharedMappings()
+	for n, id := range files {
+		if slices.Contains(mapped, id) && len(f.lostOn(n)) == 0 {
+			_ = f.showNewest(ctx, n) // A failure is for those who write that file to hear of.
+		}
+	}
+	return ctx.Err()
 }
 
 // showNewest brings an open file up to date for a program that has locked it.

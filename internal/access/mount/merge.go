@@ -4,6 +4,7 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -301,6 +302,9 @@ func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*
 	if err := f.findFencedWrite(ctx, n, &info); err != nil {
 		return nil, err
 	}
+	if undoes, err := d.pagesUndo(ctx, newer); undoes || err != nil {
+		return nil, cmp.Or(err, errOvertakenDraft)
+	}
 	switch undoesHolder, err := f.undoesNextHolder(ctx, n, &info); {
 	case err != nil:
 		return nil, err
@@ -320,6 +324,40 @@ func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*
 	return d.layOver(ctx, newer, 0)
 }
 
+// pagesUndo reports whether a mapping's pages still have an old byte that a newer version has changed. A program may have
+// stored that value again, or never have touched it. So neither may be saved: one would undo an edit, and the other tear a record.
+func (d *draft) pagesUndo(ctx context.Context, newer *client.File) (bool, error) {
+	if d.isRewrite() || newer.Info().Tree == d.base.Info().Tree {
+		return false, nil
+	}
+	for _, e := range d.paged {
+		for at := e.Start; at < e.End; at += draftMemory {
+			parts, err := readParts(ctx, client.Extent{Start: at, End: min(at+draftMemory, e.End)}, d.base, d, newer)
+			if err != nil {
+				return false, err
+			}
+			for i, old := range parts[0] {
+				if parts[1][i] == old && parts[2][i] != old {
+					return true, nil
+				}
+			}
+		}
+	}
+	return false, nil
+}
+
+// readParts returns what each of some contents has in an extent. What lies beyond an end counts as zeros.
+func readParts(ctx context.Context, e client.Extent, contents ...contentReader) (parts [][]byte, err error) {
+	for _, content := range contents {
+		part := make([]byte, e.End-e.Start)
+		if _, err := content.ReadAt(ctx, part, e.Start); err != nil && err != io.EOF {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	return parts, nil
+}
+
 // layOver returns a draft with the same changes to another version. Its writes are moved by shift.
 func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*draft, error) {
 	rebased := d.blank(base)
@@ -337,6 +375,7 @@ func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*d
 			return nil, err
 		}
 	}
+	rebased.paged = slices.Clone(d.paged)
 	rebased.appendedBytes = d.appendedBytes
 	rebased.inPlace = rebased.inPlace || d.inPlace
 	return rebased, nil

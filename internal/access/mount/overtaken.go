@@ -73,8 +73,7 @@ func (o overtaking) draftReplacesIt(ctx context.Context) (bool, error) {
 // editRacesWithIt reports whether the draft is an edit that would replace the newer version, with nothing to show that their writers took turns.
 func (o overtaking) editRacesWithIt(ctx context.Context) (bool, error) {
 	f, n, d := o.fs, o.node, o.node.draft
-	isUndated := d.mapped && d.follows == 0
-	if isUndated || d.merges() || d.mayBeAppends() || f.isBehind(n) || !d.mayReplace(&o.newer) {
+	if d.mapped || d.merges() || d.mayBeAppends() || f.isBehind(n) || !d.mayReplace(&o.newer) {
 		return false, nil
 	}
 	if tookTurns, err := o.undoesEarlierTurn(ctx); tookTurns || err != nil {
@@ -85,7 +84,7 @@ func (o overtaking) editRacesWithIt(ctx context.Context) (bool, error) {
 }
 
 // undoesEarlierTurn reports whether the draft is an edit whose old bytes would replace the work of a writer whose turn came before.
-// That shows as a lock on both sides, or as a save that the device had heard of before the edit began, as it has once it has made a lock's directory.
+// That shows as a lock on both sides, or as a save that is not known to have come after the edit began.
 func (o overtaking) undoesEarlierTurn(ctx context.Context) (bool, error) {
 	f, n, d := o.fs, o.node, o.node.draft
 	base := d.base.Info()
@@ -93,14 +92,17 @@ func (o overtaking) undoesEarlierTurn(ctx context.Context) (bool, error) {
 	if d.isRewrite() || overwritesAll && !d.mapped || base.Tree == o.newer.Tree || !d.mayReplace(&o.newer) {
 		return false, nil
 	}
-	var wasHeardOf bool
+	if d.follows == undated {
+		return true, nil
+	}
+	var cameFirst bool
 	err := f.client.Log(f.pathOf(n)).EachOfFile(ctx, func(v client.Version) bool {
 		isBase := v.Info.Tree == base.Tree
-		wasHeardOf = !isBase && v.Epoch <= d.follows
-		return !isBase && !wasHeardOf
+		cameFirst = !isBase && v.Epoch <= d.follows
+		return !isBase && !cameFirst
 	})
-	if err != nil || wasHeardOf || len(d.holders)+len(d.employers) == 0 {
-		return wasHeardOf, err
+	if err != nil || cameFirst || len(d.holders)+len(d.employers) == 0 {
+		return cameFirst, err
 	}
 	return f.mayBeFencedSince(ctx, n, &base)
 }

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"math"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -22,6 +23,30 @@ func (n *node) noteRewriting(c *client.Client, by author) {
 	case len(d.written) == 0:
 		d.cut.writesFollow = c.Status().Head.Size
 	}
+}
+
+// undated stands for a size of the history that may have any save.
+const undated = math.MaxUint64
+
+// dateEdit comes before a write returns. If the draft could now replace a newer version with old bytes, it learns which saves
+// have come first: their programs may have taken turns with this one, by a lock that the mount cannot see. A mapping's stores
+// may have been made at any time. The caller holds n's lock.
+func (f *fileSystem) dateEdit(ctx context.Context, n *node) {
+	d := n.draft
+	if d == nil || n.isNew || d.isBare() || d.isRewrite() || d.merges() || d.mayBeAppends() || d.follows != 0 && !d.mapped {
+		return
+	}
+	follows := uint64(undated)
+	if !d.mapped {
+		ctx, cancel := context.WithTimeout(ctx, briefWait) // A write goes on while the servers are away.
+		defer cancel()
+		if _, err := f.newestOrShown(ctx, n); err == nil {
+			follows = f.client.Status().Head.Size
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	d.follows = follows
 }
 
 // rebaseRewrite is rebase for a draft with bytes of its own, whose truncation must not erase a newer version.

@@ -46,7 +46,7 @@ type authorship struct {
 	givenUp []uint64    // the handles whose last close has failed to save it
 	fences  []*fileLock // the locks that the mount held meanwhile
 	holders []*fileLock // those of them whose own processes have changed it
-	// follows is a size of the history that the device knew before the first change, or 0.
+	// follows is a size of the history that has every save from before it became an edit in place, or 0: see dateEdit.
 	follows uint64
 	// isDated is set if a program has chosen the file's mtime since the last write.
 	isDated bool

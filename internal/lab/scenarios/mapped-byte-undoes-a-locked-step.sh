@@ -1,26 +1,35 @@
 #!/usr/bin/env bash
-# Two machines count under flock on a lock file. Bob keeps the counter's file mapped, and under the lock stores a mark in another byte than
-# the counter's. Carol's confirmed step must stay, or a call must fail. MKDIR=1: the lock is a directory. CONTROL=1: the mapped file itself is locked.
-# Open bug: expected to fail.
-. "$(dirname "$0")/lib.bash"
-"$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
-printf 0. | as alice put - /d/n && as alice put - /d/lock </dev/null || exit 2
-mount_as bob; mount_as carol
-python3 - $T <<'P'
-import contextlib, fcntl, mmap, os, sys
-T = sys.argv[1]; B, K = T + "/bob/d/", T + "/carol/d/"
-kept = os.open(B + "n", os.O_RDWR); page = mmap.mmap(kept, 2); page[0]
+# Two machines count under a lock. Alice keeps the counter's file mapped, and in her turn stores a mark in another byte than the counter's.
+# Bob's confirmed step must stay. If her mark is not saved too, a call of hers must fail, and her bytes must be kept.
+# The lock is flock on another file, a directory, the mapped file itself, or something outside the file system.
+. "$(dirname "$0")/two.bash"
+mount_as alice; mount_as bob
+py <<'PY'
+import contextlib, glob
 @contextlib.contextmanager
-def locked(d):
-    if os.getenv("MKDIR"):
-        os.mkdir(d + "held"); yield; os.rmdir(d + "held"); return
-    fd = os.open(d + "lock", os.O_RDWR) if not os.getenv("CONTROL") else kept if d == B else os.open(d + "n", os.O_RDWR)
-    fcntl.flock(fd, fcntl.LOCK_EX); yield; fcntl.flock(fd, fcntl.LOCK_UN)
-with locked(K), open(K + "n", "r+") as f: f.write("1")
-try:
-    with locked(B): page[1:2] = b"B"; page.flush()
-    page.close(); os.close(kept); print("none of Bob's calls has failed")
-except OSError as e: print("Bob's call fails:", e)
-got = open(K + "n").read(); print("the file holds", got)
-sys.exit(got[0] != "1")
-P
+def locked(kind, folder, fd):
+    if kind == "directory": os.mkdir(folder + "/held")
+    if kind == "other": fd = os.open(folder + "/lock", os.O_RDWR)
+    if kind in ("other", "itself"): fcntl.flock(fd, fcntl.LOCK_EX)
+    try: yield
+    finally:
+        if kind == "directory": os.rmdir(folder + "/held")
+        if kind in ("other", "itself"): fcntl.flock(fd, fcntl.LOCK_UN)
+save(A + "/lock", b"")
+for kind in "other", "directory", "itself", "outside":
+    for mark in 1, 5000:
+        name = f"{kind}{mark}"; old = b"0" + b"." * 5000
+        save(f"{B}/{name}", old); kept = os.open(f"{A}/{name}", os.O_RDWR); pages = mmap.mmap(kept, 0); pages[:]
+        his = os.open(f"{B}/{name}", os.O_RDWR)
+        with locked(kind, B, his): os.pwrite(his, b"1", 0); os.fsync(his)
+        os.close(his); error = None
+        try:
+            with locked(kind, A, kept): pages[mark:mark + 1] = b"A"; pages.flush()
+            pages.close(); os.close(kept)
+        except OSError as e: error = e
+        got = read(f"{B}/{name}")
+        if got[:1] != b"1": bug(name, "his step is undone, and her error is", error)
+        copies = [read(copy) for copy in glob.glob(f"{T}/c/users/alice/unsaved/*/*-{name}")]
+        if not any(text[mark:mark + 1] == b"A" for text in (copies if error else [got])): bug(name, "her mark is lost, and her error is", error)
+        if error and kind in ("itself", "other"): bug(name, "her lock should have shown his step:", error)
+PY

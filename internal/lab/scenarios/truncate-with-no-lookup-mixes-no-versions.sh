@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Alice has written to many pages of a shared mapping, and Bob saves the file. Her truncate through /proc/self/fd
-# must return, and what she saves must be her whole version.
+# must return, and mix no versions. Her stores may have come after his save, so it fails: his version stays, and hers is kept whole.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 mount_as alice; mount_as bob
-timeout -s KILL 60 python3 - $T/alice/f $T/bob/f <<'END' || exit 1
-import mmap, os, sys
-alice, bob = sys.argv[1:]
+timeout -s KILL 60 python3 - $T/alice/f $T/bob/f $C/users/alice <<'END' || exit 1
+import errno, glob, mmap, os, sys
+alice, bob, home = sys.argv[1:]
 def put(text):
     with open(bob, "wb") as f: f.write(text)
 size = 16 * mmap.PAGESIZE
@@ -15,10 +15,10 @@ put(b"o" * size)
 f = os.open(alice, os.O_RDWR)
 memory = mmap.mmap(f, size)
 for at in range(0, size, 2 * mmap.PAGESIZE): memory[at] = ord("A")
-hers = memory[:-1]
+hers = memory[:]
 put(b"n" * size)
-os.truncate(f"/proc/self/fd/{f}", size - 1)
-memory.close()
-os.close(f)
-assert open(bob, "rb").read() == hers
+try: os.truncate(f"/proc/self/fd/{f}", size - 1); sys.exit("the truncation has succeeded")
+except OSError as e: assert e.errno == errno.EIO
+assert open(bob, "rb").read() == b"n" * size
+assert [open(copy, "rb").read() for copy in glob.glob(home + "/unsaved/*/*-f")] == [hers]
 END

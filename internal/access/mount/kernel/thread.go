@@ -71,6 +71,26 @@ func (t Thread) Lineage() (processes []uint32) {
 	return processes
 }
 
+// SharedMappings returns the files that the thread's process has mapped with MAP_SHARED, as far as they can be seen.
+func (t Thread) SharedMappings() (files []FileID) {
+	if t == 0 || !procIsOurs() {
+		return nil
+	}
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", t)) // That takes the right to trace it.
+	for line := range strings.Lines(string(text)) {
+		_, line, _ = strings.Cut(line, " ")
+		var major, minor uint32
+		var offset, inode uint64
+		if len(line) < 4 || line[3] != 's' {
+			continue
+		}
+		if _, err := fmt.Sscanf(line[4:], "%x %x:%x %d", &offset, &major, &minor, &inode); err == nil {
+			files = append(files, FileID{unix.Mkdev(major, minor), inode})
+		}
+	}
+	return files
+}
+
 // IsOurs reports whether the thread belongs to this process.
 func (t Thread) IsOurs() bool { return t.IsIn(uint32(os.Getpid())) }
 
