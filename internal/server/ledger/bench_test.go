@@ -45,6 +45,7 @@ const maxBenchDevices = 25_000
 // An estate is a ledger with a tree shaped like that of dev load.
 type estate struct {
 	*ledger.Ledger
+	team    *fx.Team
 	genesis *format.Genesis
 	blocks  *blockStore
 	dirs    []format.Path
@@ -211,7 +212,12 @@ func openEstate(b *testing.B) *estate {
 	s.blocks = newBlockStore()
 	o.Blocks = s.blocks.get
 	s.plan()
-	genesis, start := &fx.NewTeam(make([]format.UserID, *benchDevices)...).Genesis, time.Now()
+	owners := make([]format.UserID, *benchDevices)
+	for i := range owners {
+		owners[i] = format.UserID(i)
+	}
+	s.team = fx.NewPresentTeam(owners...)
+	genesis, start := &s.team.Genesis, time.Now()
 	s.genesis = genesis
 	s.Ledger = fx.Must(ledger.Open(o, genesis))
 	b.Cleanup(func() { s.Close() })

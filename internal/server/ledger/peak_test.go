@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
@@ -140,48 +138,4 @@ func proc(file, label string) (n float64) {
 	_, after, _ := strings.Cut(string(text), label)
 	fmt.Sscan(after, &n)
 	return n
-}
-
-// BenchmarkTenTimesThePeak applies, for each second, 30,000 updates, 330,000 tickets and 8,000 releases
-// from 35 nodes in 250 entries. It reports the CPU of the one goroutine that does so.
-//
-//	go test ./internal/server/ledger -run - -bench TenTimes -benchtime 1x -devices 25000 -files 1000000 -seconds 6
-func BenchmarkTenTimesThePeak(b *testing.B) {
-	heap.HugePages(context.Background(), 4<<30)
-	defer heap.ForNode()()
-	s := openEstate(b)
-	defer s.checkpoints()()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	threadCPU := func() time.Duration {
-		var used unix.Timespec
-		unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used)
-		return time.Duration(used.Nano())
-	}
-	var applying time.Duration
-	for range 250 * *peakSeconds {
-		items := s.crowdedEntry()
-		s.index++
-		before := threadCPU()
-		s.Writer.Apply(s.index, items)
-		applying += threadCPU() - before
-	}
-	b.ReportMetric(applying.Seconds()/float64(*peakSeconds), "apply-cores")
-}
-
-func (s *estate) crowdedEntry() []epoch.Item {
-	items := make([]epoch.Item, 35)
-	someDevice := func() format.DeviceID { return format.DeviceID(rand.IntN(*benchDevices)) }
-	for i, e := range s.epoch(120) {
-		item := &items[i*len(items)/120]
-		item.Entries = append(item.Entries, e)
-	}
-	for i := range items {
-		for range 38 {
-			items[i].Pinned = append(items[i].Pinned, someDevice())
-		}
-		items[i].Releases = []format.Release{{Device: someDevice(), View: format.Head{Size: s.History.Tip().Size() - 1}}}
-		items[i].Prehash()
-	}
-	return items
 }
