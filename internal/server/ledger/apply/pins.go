@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
@@ -23,32 +22,41 @@ const (
 	MaxLag = 512
 	// releaseCost is more than a release adds to a replay, with the proof of its view.
 	releaseCost = 1 << 10
+	// roomForPins is the least by which a device's list grows.
+	roomForPins = 32
 )
 
 // pinOwners is the table at the tip. It is safe for concurrent use.
 type pinOwners struct {
 	mu sync.Mutex
 	epoch.PinTable
-	counts map[uint64]int // of the owners, by size
+	counts map[uint64]*int // of the owners, by size
 }
 
 func (o *pinOwners) snapshot() epoch.PinTable {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return epoch.PinTable{Size: o.Size, ByDevice: maps.Clone(o.ByDevice)}
+	return epoch.PinTable{Size: o.Size, ByDevice: slices.Clone(o.ByDevice)}
 }
 
 func (o *pinOwners) restore(t epoch.PinTable) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.PinTable = epoch.PinTable{Size: t.Size, ByDevice: make(map[format.DeviceID][]uint64, len(t.ByDevice))}
-	o.counts = map[uint64]int{}
+	o.PinTable = epoch.PinTable{Size: t.Size, ByDevice: make([][]uint64, len(t.ByDevice))}
+	o.counts = map[uint64]*int{}
 	for device, sizes := range t.ByDevice {
 		o.ByDevice[device] = slices.Clone(sizes)
 		for _, size := range sizes {
-			o.counts[size]++
+			o.addOwners(size, 1)
 		}
 	}
+}
+
+func (o *pinOwners) addOwners(size uint64, more int) {
+	if o.counts[size] == nil {
+		o.counts[size] = new(int)
+	}
+	*o.counts[size] += more
 }
 
 // advance takes the table through the epoch after before, which has tickets of some devices.
@@ -66,36 +74,36 @@ func (o *pinOwners) advance(before *epoch.Epoch, epoch *state.EpochBuilder, tick
 	slices.Sort(drops)
 	// A cluster can be rebuilt from a ledger that had followed epochs without their items.
 	ownersAreLost := o.Size != before.Size() && before.Header.Pinning
-	adds = o.counts[before.Size()] > 0 || ownersAreLost
+	adds = o.counts[before.Size()] != nil || ownersAreLost
 
 	o.Size = before.Size() + 1
 	owners := 0
 	for _, device := range ticketed {
-		if sizes := o.ByDevice[device]; !device.IsJob() && (len(sizes) == 0 || sizes[len(sizes)-1] < o.Size) {
-			o.ByDevice[device] = append(sizes, o.Size)
-			owners++
+		sizes := o.Of(device)
+		if device >= format.FirstJob || len(sizes) > 0 && sizes[len(sizes)-1] >= o.Size {
+			continue
 		}
+		if len(sizes) == cap(sizes) {
+			sizes = slices.Grow(sizes, max(len(sizes), roomForPins))
+		}
+		o.Set(device, append(sizes, o.Size))
+		owners++
 	}
 	if owners > 0 {
-		o.counts[o.Size] += owners
+		o.addOwners(o.Size, owners)
 	}
 	return adds, drops
 }
 
 // pass ends a device's pins up to a size, and appends the sizes that then have no owner.
 func (o *pinOwners) pass(device format.DeviceID, seen uint64, unowned []uint64) []uint64 {
-	sizes := o.ByDevice[device]
-	for ; len(sizes) > 0 && sizes[0] <= seen; sizes = sizes[1:] {
-		o.counts[sizes[0]]--
-		if o.counts[sizes[0]] == 0 {
+	for sizes := o.Of(device); len(sizes) > 0 && sizes[0] <= seen; sizes = sizes[1:] {
+		o.ByDevice[device] = sizes[1:]
+		owners := o.counts[sizes[0]]
+		if *owners--; *owners == 0 {
 			delete(o.counts, sizes[0])
 			unowned = append(unowned, sizes[0])
 		}
-	}
-	if len(sizes) == 0 {
-		delete(o.ByDevice, device)
-	} else {
-		o.ByDevice[device] = sizes
 	}
 	return unowned
 }
@@ -104,7 +112,7 @@ func (o *pinOwners) pass(device format.DeviceID, seen uint64, unowned []uint64) 
 func (wr *Writer) PinsOf(device format.DeviceID) []uint64 {
 	wr.owners.mu.Lock()
 	defer wr.owners.mu.Unlock()
-	return slices.Clip(wr.owners.ByDevice[device])
+	return slices.Clip(wr.owners.Of(device))
 }
 
 // release applies one, unless it says nothing new or has no place.
