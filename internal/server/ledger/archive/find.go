@@ -195,7 +195,7 @@ func (past *Past) FindWith(d format.DeviceID, counter uint32, epochOf func(forma
 
 // epochOf returns the number of the epoch that holds the structure at a place, or pebble.ErrNotFound.
 func (past *Past) epochOf(place format.Stamp) (uint64, error) {
-	number, err := past.history.WarmEpochOf(place, math.MaxInt64)
+	number, err := past.history.WarmEpochOf(place)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return past.coldEpochOf(place)
 	}

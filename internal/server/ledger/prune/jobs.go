@@ -42,9 +42,8 @@ func (p *pruning) keepUnheard(window []placedEpoch) error {
 	var heard uint32
 	if len(window) > 1 {
 		last := window[len(window)-1]
-		e, i, err := p.past.FindWith(last.place.Device(), last.place.Counter(), func(format.Stamp) (uint64, error) { return last.number, nil })
-		if err == nil {
-			heard = min(e.Counted[i].Structure.Settled, last.place.Counter()-1)
+		if settled, err := p.settledIn(last); err == nil {
+			heard = min(settled, last.place.Counter()-1)
 		}
 		if err := p.pace(); err != nil {
 			return err

@@ -3,7 +3,6 @@ package prune
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/ledger/archive"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
@@ -185,57 +183,6 @@ func (p *pruning) epochs() error {
 		p.clear(store.Key(store.KeyPinChanges), store.Key(store.KeyPinChanges, floor), keep),
 		p.clear(store.Key(store.KeyHeader), store.Key(store.KeyHeader, floor), keep),
 	)
-}
-
-// findOwed finds the cold or expired epochs that a device may still be waiting to hear
-// of, however long it stays away: those of its last structure, and of any
-// before it whose results it did not know by then.
-func (p *pruning) findOwed() error {
-	floor := p.kept.Floor()
-	_, vector, err := p.db.VectorBefore(floor)
-	for _, d := range p.history.Tip().State.Policy.Devices {
-		last := vector.At(d.ID.Slot())
-		if err != nil || last == 0 || d.Revoked {
-			continue
-		}
-		e, i, err := p.past.FindWith(d.ID, last, func(place format.Stamp) (uint64, error) { return p.history.WarmEpochOf(place, floor) })
-		if errors.Is(err, store.ErrWanted) || errors.Is(err, pebble.ErrNotFound) {
-			if err := p.keepAllOf(d.ID); err != nil {
-				return err
-			}
-			continue
-		}
-		if err = cmp.Or(err, p.pace()); err != nil {
-			return err
-		}
-		p.unconfirmed[epoch.StampOf(&e.Counted[i].Structure)] = e.Header.Number
-		for n, by := last-1, e.Size(); n > e.Counted[i].Structure.Settled && last-n <= wire.MaxWindow; n-- {
-			place := format.NewStamp(d.ID, n, 0)
-			number, err := p.history.WarmEpochOf(place, by)
-			if err = cmp.Or(p.pace(), err); err == nil {
-				p.unconfirmed[place], by = number, number+1
-			} else if errors.Is(err, pebble.ErrNotFound) {
-				p.isOwing = true
-			} else {
-				return err
-			}
-		}
-	}
-	return err
-}
-
-// keepAllOf is for a device whose last structure is not here, so that nothing says which results it has heard.
-func (p *pruning) keepAllOf(d format.DeviceID) error {
-	p.isOwing = true
-	place := func(counter uint32) []byte {
-		return store.Key(store.KeyUnconfirmed, uint64(format.NewStamp(d, counter, 0)))
-	}
-	return p.each(place(0), place(math.MaxUint32), func(k, value []byte) error {
-		var number uint64
-		err := codec.Decode(value, store.Integer(&number))
-		p.unconfirmed[format.Stamp(store.LastNumber(k))] = number
-		return err
-	})
 }
 
 // forgetUnowed stops wanting the expired epochs, once it is known that no device waits for any of them.

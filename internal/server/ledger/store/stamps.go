@@ -75,20 +75,43 @@ func (db *DB) Listed(place format.Stamp, size uint64) (uint64, error) {
 		return 0, err
 	}
 	defer closer.Close()
+	number, err := uint64(0), pebble.ErrNotFound
+	malformed := db.eachInList(list, size, func(listed format.Stamp, in uint64) bool {
+		if listed == place {
+			number, err = in, nil
+		}
+		return listed != place
+	})
+	return number, cmp.Or(malformed, err)
+}
+
+// EachListed visits the places that the checkpoints up to a size list, each with its epoch. pace is called after each list.
+func (db *DB) EachListed(upTo uint64, pace func() error, visit func(place format.Stamp, number uint64)) error {
+	return scanWithin(db.Pebble, &pebble.IterOptions{LowerBound: Key(KeyStamps), UpperBound: Key(KeyStamps, upTo+1)}, func(k, list []byte) error {
+		err := db.eachInList(list, LastNumber(k), func(place format.Stamp, number uint64) bool {
+			visit(place, number)
+			return true
+		})
+		return cmp.Or(err, pace())
+	})
+}
+
+// eachInList goes through that of the checkpoint with a size, until visit returns false.
+func (db *DB) eachInList(list []byte, size uint64, visit func(place format.Stamp, number uint64) bool) error {
 	for len(list) > 0 {
 		var row [3]uint64
 		for i := range row {
 			n := 0
 			if row[i], n = binary.Uvarint(list); n <= 0 {
-				return 0, db.Fail(errors.New("a malformed list of structures"))
+				return db.Fail(errors.New("a malformed list of structures"))
 			}
 			list = list[n:]
 		}
-		if row[0] == uint64(place.Device()) && row[1] == uint64(place.Counter()) {
-			return size - row[2], nil
+		if !visit(format.NewStamp(format.DeviceID(row[0]), uint32(row[1]), 0), size-row[2]) {
+			break
 		}
 	}
-	return 0, pebble.ErrNotFound
+	return nil
 }
 
 // PutOwed gives a record of its own to the place of each structure that its device may still ask about,

@@ -155,11 +155,10 @@ func (hist *History) MayHideStructures() bool {
 }
 
 // WarmEpochOf returns the number of the epoch that holds a place, from this ledger's own records, or pebble.ErrNotFound.
-// It need look no further than the history of size by.
-func (hist *History) WarmEpochOf(place format.Stamp, by uint64) (number uint64, err error) {
+func (hist *History) WarmEpochOf(place format.Stamp) (number uint64, err error) {
 	hist.mu.RLock()
 	number, ok := hist.epochByStamp[place]
-	by = min(by, hist.saved.Size())
+	saved := hist.saved.Size()
 	hist.mu.RUnlock()
 	if ok {
 		return number, nil
@@ -168,7 +167,7 @@ func (hist *History) WarmEpochOf(place format.Stamp, by uint64) (number uint64, 
 		err = hist.db.Get(store.Key(store.KeyUnconfirmed, uint64(place)), store.Integer(&number))
 		return number, err
 	}
-	size, err := hist.db.CheckpointOf(place, by)
+	size, err := hist.db.CheckpointOf(place, saved)
 	if err == nil {
 		number, err = hist.db.Listed(place, size)
 	}
