@@ -86,6 +86,11 @@ func (c *Client) SetNodeState(ctx context.Context, id int, state NodeState) erro
 // SetFailureZones puts nodes, by their IDs, in failure zones, or with "" in none. Afterwards all
 // active nodes must have a zone, or none may, and exactly two zones are refused. Votes and blocks then move by themselves. For administrators.
 func (c *Client) SetFailureZones(ctx context.Context, zones map[int]string) error {
+	if dropsZones(c.KnownNodes(), zones) {
+		dropping, done := context.WithCancel(ctx)
+		defer done()
+		c.device.WaiveZones(dropping)
+	}
 	return c.editAsAdmin(ctx, "set", "zones", func(d *draft) error {
 		if d.Charter == nil { // and so it is under an older version of apply
 			return because(ErrInvalid, `%v: run "forkguard root init" first`, errNoCharter)
@@ -105,6 +110,15 @@ func (c *Client) SetFailureZones(ctx context.Context, zones map[int]string) erro
 		}
 		return nil
 	})
+}
+
+// dropsZones reports whether a change takes every active node out of its zone.
+func dropsZones(nodes []Node, zones map[int]string) bool {
+	keepsZone := func(n Node) bool {
+		zone, isNamed := zones[n.ID]
+		return n.State == Active && (zone != "" || !isNamed)
+	}
+	return !slices.ContainsFunc(nodes, keepsZone)
 }
 
 func errTwoZones(wayOut string) error {

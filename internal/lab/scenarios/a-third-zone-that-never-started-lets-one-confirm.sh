@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two zones, and b is down. A node of a third zone is added, but has not started. No save may be confirmed by zone a alone.
 # CONTROL=1: no node is added.
-# Open bug: expected to fail.
 . "$(dirname "$0")/zones.bash"
 two_zones a a b; enrol bob; save first; crash 2
 [ -n "$CONTROL" ] || { "$FG" node init $T/n4 --addr 127.0.0.1:7404 --zone c >/dev/null; add 4; sleep 15; }

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Zone b dies while the only administrator is saving, just after the nodes have probed it. She must still be able to drop the zones.
 # CONTROL=1: she is idle when it does.
-# Open bug: expected to fail.
 . "$(dirname "$0")/zones.bash"
 two_zones a a b; enrol bob; save first
 # Her saves follow each other closely. Zone b is paused until one of them is in the history, and yet has no answer.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A small file waits for zone b, whose node comes back on an empty disk and so takes a snapshot, which has no blocks.
 # Zone a is lost as soon as the save is confirmed. The file must be in zone b. CONTROL=1: the log is not cut, so b needs no snapshot.
-# Open bug: expected to fail.
 . "$(dirname "$0")/zones.bash"
 two_zones a a b; enrol bob; as bob ls / >/dev/null
 [ -n "$CONTROL" ] || { echo x | ada put - /x && ada rm /x && ada purge --yes /x >/dev/null 2>&1 || exit 2

@@ -29,6 +29,9 @@ const (
 	CallExcerpt                 // Records -> proof.Excerpt
 )
 
+// CallWaiveZones has a node answer the saves of the caller, an administrator, that now wait for a second failure zone.
+const CallWaiveZones Kind = 21 // nothing -> nothing
+
 // NodeStatus is a node's own, unverified, account of itself.
 type NodeStatus struct {
 	ID                   format.NodeID

@@ -153,6 +153,8 @@ func (f *Frontend) dispatchCall(l archive.Archive, guest *Caller, kind wire.Kind
 		return new(wire.Enrolment), nil
 	case wire.CallCount:
 		return f.countBlocks(guest, request)
+	case wire.CallWaiveZones:
+		return wire.Nothing, f.waiveZones(guest.Device)
 	case wire.CallProbe:
 		return f.probe(guest.User, request)
 	}

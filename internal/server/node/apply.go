@@ -133,20 +133,10 @@ func decodeEntry(encoded [][]byte) (e logEntry) {
 }
 
 // withBlocks returns an item that carries small blocks to the voters, and to the nodes that keep them.
-// In two zones they go to all, since any node's word that it has the entry stands for its zone.
 func (n *Node) withBlocks(item []byte, blocks [][]byte) []byte {
-	var all []format.NodeID
-	if members := *n.members.Load(); format.InTwoFailureZones(members) {
-		for _, m := range members {
-			all = append(all, m.ID)
-		}
-	}
 	parcels := make([]raftlog.Parcel, len(blocks))
 	for i, data := range blocks {
-		parcels[i] = raftlog.Parcel{To: all, Data: data}
-		if all == nil {
-			parcels[i].To = n.blocks.Keepers(format.BlockHash(data))
-		}
+		parcels[i] = raftlog.Parcel{To: n.blocks.Keepers(format.BlockHash(data)), Data: data}
 	}
 	return raftlog.WithParcels(item, parcels)
 }

@@ -270,7 +270,7 @@ func (n *Node) setMembers(policy *state.Policy, caughtUp bool) (forLog []format.
 
 func (n *Node) voters() []format.NodeID {
 	if r := n.replica.Load(); r != nil {
-		return r.log.Load().Status().Voters
+		return r.voters()
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func (n *Node) shutOutRemoved(before []format.Node) {
 // Votes and copies go by the policy, on which all nodes and clients agree.
 func (n *Node) zoneTrouble() string {
 	if zone, silentFor := n.replica.Load().current.Load().zones.Silent(); silentFor > 2*time.Second {
-		return fmt.Sprintf("no save is confirmed, since there are only two zones and zone %s is silent; "+
+		return fmt.Sprintf("no save is confirmed, since it must be in two zones and zone %s is silent; "+
 			"start a node there, or have an administrator drop the zones with 'forkguard node zone =ID,ID...'", zone)
 	}
 	members, set := *n.members.Load(), n.config.FailureZone

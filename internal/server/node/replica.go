@@ -142,7 +142,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 		Leads: func() bool { s := r.Status(); return s.Ready && s.Leader },
 	})
 	zones := &zoneWatch{
-		self: n.self, leftOut: n.membership.leftOut, propose: r.Propose, sync: r.syncLog,
+		self: n.self, voters: r.voters, leftOut: n.membership.leftOut, propose: r.Propose, sync: r.syncLog,
 		nodes:  func() []format.Node { return l.History.Tip().State.Policy.Nodes },
 		newest: l.History.Durable(), synced: map[format.NodeID]uint64{}, changed: make(chan struct{}),
 	}
@@ -211,6 +211,13 @@ func (r *replica) Propose(item []byte) error {
 		return log.Propose(item)
 	}
 	return raftlog.ErrBusy
+}
+
+func (r *replica) voters() []format.NodeID {
+	if log := r.log.Load(); log != nil {
+		return log.Status().Voters
+	}
+	return nil
 }
 
 func (r *replica) syncLog(ctx context.Context) error {
