@@ -12,7 +12,7 @@ import (
 
 // nextRequest returns the next frame with a structure that a node gets.
 func nextRequest(conn *wire.Conn) (s format.Structure, reads []wire.ReadOptions) {
-	for s.Signature == (format.Signature{}) {
+	for s.View == (format.Head{}) {
 		fx.Must(0, conn.Borrow(func(kind wire.Kind, body []byte) (keep bool, err error) {
 			switch kind {
 			case wire.KindRequest:

@@ -139,3 +139,49 @@ func TestADeviceThatPausesBrieflyWaitsLongerToRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyReadsThatEndPinsAreSigned(t *testing.T) {
+	s, _ := pinnedStage(t)
+	s.locked(func(d *Device) {
+		r, now := &d.releaser, time.Now()
+		signedOf := func(reads int) (signed int) {
+			for range reads {
+				if r.wantsSignedRead(now) {
+					signed++
+				}
+			}
+			return signed
+		}
+		want := func(when string, reads, signed int) {
+			if got := signedOf(reads); got != signed {
+				t.Errorf("%s, %d of %d reads are signed, want %d", when, got, reads, signed)
+			}
+		}
+		r.noteSession()
+		want("on a new session", 2, 1)
+		want("in a burst", 3*signOneIn, 3)
+		now = now.Add(format.ReleaseEvery(1))
+		want("once a release is due", 2, 1)
+		r.passed, now = d.verifier.Receipt.Size(), now.Add(time.Hour)
+		want("with no pin left", 2*signOneIn, 0)
+		r.smallTeam = format.SmallTeam
+		want("in a small team", 5, 5)
+	})
+}
+
+func TestAReadThatIsDueIsAGoodRelease(t *testing.T) {
+	s, _ := pinnedStage(t)
+	s.locked(func(d *Device) {
+		d.releaser.noteSession()
+		queries := [][]format.Query{{{}}, {{}}}
+		for i, isDue := range []bool{true, false} {
+			for _, op := range d.reader.makeReads(queries) {
+				release := op.Release()
+				isGood := team.Keys[bob].Public().Signed(format.StructureClaim(team.Policy.FS, release.Hash()), release.Signature)
+				if isGood != isDue || release.IsSigned() != isDue || op.Hash != release.Hash() {
+					t.Errorf("read %d has a signature: %v, a good one: %v", i, release.IsSigned(), isGood)
+				}
+			}
+		}
+	})
+}

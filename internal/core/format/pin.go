@@ -71,6 +71,9 @@ func (r *Release) Code(c *codec.Coder) {
 	r.Signature.Code(c)
 }
 
+// IsSigned is false for a read that its device has not offered as a release.
+func (r *Release) IsSigned() bool { return r.Signature != Signature{} }
+
 // Release returns that of a read.
 func (s *Structure) Release() Release {
 	digest := SumOf(DomainChanges, codec.Func(func(c *codec.Coder) {

@@ -112,3 +112,27 @@ func testAFalseReleaseIsNeverOrdered(t *testing.T) {
 		}
 	}
 }
+
+func TestUnsignedReadsAreAnsweredAndNeverOrderedAsReleases(t *testing.T) {
+	faketime.Test(t, testUnsignedReadsAreAnsweredAndNeverOrderedAsReleases)
+}
+
+func testUnsignedReadsAreAnsweredAndNeverOrderedAsReleases(t *testing.T) {
+	cluster := inproc.Start(t, 1)
+	bob, l := dialRaw(t, cluster, "bob"), cluster.Frontend(0).Ledger
+	bob.stat(t, newestHead(l))
+	signed := newestHead(l)
+	bob.stat(t, signed)
+	const unsigned = 3
+	for range unsigned {
+		time.Sleep(format.ReleaseEvery(1))
+		read := bob.signedRead(newestHead(l), format.Query{})
+		read.Signature = format.Signature{}
+		bob.Send(wire.KindRequest, &wire.Request{Structure: *read})
+		bob.await(t, wire.KindReply, new(wire.Reply))
+	}
+	awaitPins(t, l, 1+unsigned)
+	if seen := l.History.Tip().State.Tally.Seen.At(bobsDevice); seen != signed.Size {
+		t.Errorf("the history has a view of size %d, and the last signed one has %d", seen, signed.Size)
+	}
+}

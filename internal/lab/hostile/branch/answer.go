@@ -77,7 +77,10 @@ func (h *History) releaseBy(s *format.Structure) []format.Release {
 	if s.Op != format.OpRead || s.View.Size <= h.Tip().State.Tally.Seen.At(s.Device) || !h.Holds(s.View) {
 		return nil
 	}
-	return []format.Release{s.Release()}
+	if release := s.Release(); release.IsSigned() {
+		return []format.Release{release}
+	}
+	return nil
 }
 
 // cutBack drops the epochs that a client has not seen, as far as that keeps the policy.
