@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,9 @@ type Servers interface {
 	Heal(ctx context.Context) error
 }
 
+// A Progress is told when a phase begins, and returns what to call at its end.
+type Progress func(phase string, total int, done *atomic.Int64) (end func())
+
 // Options say where and how to replay.
 type Options struct {
 	System  target.System
@@ -43,8 +47,7 @@ type Options struct {
 	// journal entry is about it; see docs/benchmarks.md.
 	QuickCheck bool
 
-	// Progress is told when a phase begins, and returns what to call at its end.
-	Progress func(phase string, total int, done *atomic.Int64) (end func())
+	Progress Progress
 	// Profile, if set, is called in the same way around the replay.
 	Profile func(length time.Duration) (end func())
 	// NodeStages, if set, returns the time that the nodes have spent so far, or nil.
@@ -59,6 +62,7 @@ type run struct {
 	failures examples
 	tally    *report.Tally
 	clock    *team.Clock // of the replay
+	phases   []report.Phase
 }
 
 // Run loads the tree, replays the operations and checks the answers. Every
@@ -68,6 +72,7 @@ func (p *Plan) Run(ctx context.Context, o Options) (*report.Report, error) {
 	if n.since == nil {
 		n.since = time.Since
 	}
+	n.Progress = n.timing(o.Progress)
 	began := time.Now()
 	if err := n.plantOrResume(ctx); err != nil {
 		return nil, fmt.Errorf("loading the tree: %w", err)
@@ -79,6 +84,8 @@ func (p *Plan) Run(ctx context.Context, o Options) (*report.Report, error) {
 	if err := n.judge(ctx); err != nil {
 		return nil, err
 	}
+	host, _ := os.Hostname() // only a label
+	n.tally.Shares = []report.Share{{Host: host, Ops: n.tally.Ops, Phases: n.phases}}
 	tallies, err := team.Exchange(ctx, p.team, n.tally)
 	if err != nil {
 		return nil, err
@@ -87,6 +94,17 @@ func (p *Plan) Run(ctx context.Context, o Options) (*report.Report, error) {
 	r.Users, r.Files, r.TreeBytes, r.LoadSeconds = p.total, p.history.Files, p.history.Bytes, loading.Seconds()
 	n.explain(r)
 	return r, nil
+}
+
+// timing returns a Progress that also records each phase.
+func (n *run) timing(inner Progress) Progress {
+	return func(phase string, total int, done *atomic.Int64) func() {
+		began, end := time.Now(), inner(phase, total, done)
+		return func() {
+			n.phases = append(n.phases, report.Phase{Name: phase, Began: began, Ended: time.Now()})
+			end()
+		}
+	}
 }
 
 func (n *run) explain(r *report.Report) {
@@ -275,7 +293,11 @@ func (n *run) judge(ctx context.Context) error {
 		return err
 	}
 	t := n.tally
-	t.Count(n.history.Records(), n.isFar)
+	var traits []string
+	if n.team.Size > 1 {
+		traits = []string{fmt.Sprintf("share %02d", n.team.Share)}
+	}
+	t.Count(n.history.Records(), n.isFar, traits...)
 	t.ClockDoubt, t.ClockDrift = n.clock.Doubt, n.clock.Drift.Abs()
 	if n.clock.Jumped {
 		t.Problems = append(t.Problems, fmt.Sprintf("the clock of share %d jumped against share 0's, which can make right answers look wrong", n.team.Share))

@@ -49,6 +49,8 @@ type Report struct {
 	ClientStages map[string]StageTime `json:"client_stages,omitempty"`
 	NodeStages   map[string]StageTime `json:"node_stages,omitempty"`
 	Timeline     Timeline             `json:"timeline"`
+	Slowest      Slowest              `json:"slowest"`
+	Shares       []Share              `json:"shares"`
 
 	LatenessP99 float64 `json:"issue_delay_p99_ms"`
 	MachineBusy float64 `json:"machine_busy"`
@@ -141,6 +143,8 @@ func Sum(tallies []*Tally) *Report {
 		ClientStages:    t.ClientStages.times(),
 		NodeStages:      t.NodeStages.times(),
 		Timeline:        t.timeline(),
+		Slowest:         Slowest{t.Read.groups(), t.Save.groups()},
+		Shares:          t.Shares,
 		MaxNodeRSS:      per(t.MaxNodeRSS, 1<<20),
 		LatenessP99:     t.Lateness.ms(99),
 		MachineBusy:     per(t.MachineBusy, 1),
