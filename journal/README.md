@@ -9,6 +9,7 @@ Read these first, in this order.
 
 | decision | entry |
 | --- | --- |
+| What to speed up follows from an account of a run at full size | [where-the-time-goes](where-the-time-goes.md) |
 | A device's replies form one chain, so many operations can be in flight | [replies-form-one-chain](replies-form-one-chain.md) |
 | Each result is pinned in the history, so that notes prove any fork | [pins](pins.md) |
 | Other users' devices replay each epoch and vouch for it | [choosing-vouchers](choosing-vouchers.md) |

@@ -7,3 +7,61 @@ Date: 2027-01-10. Status: current.
 On one machine 4,000 devices share 18 cores, so their waits at the peak are mostly for a core, which real devices do not lack. It cannot hold 40 nodes and 12 million files either.
 Where does the time go at Halyard's size, where each machine has cores to spare, and what gives way first beyond the peak or when the leader dies?
 The smallest cluster that can say has the brief's 40 nodes, and 16 machines for the users, which is enough for five times the peak.
+
+## Before the work on speed
+
+This is `c93dc48c`, with the load tool's new report. Each of the 56 virtual machines had 8 cores (AMD EPYC, whose speed can differ twofold) and 32 GiB, and the nodes stood in three zones.
+The network was tunnelled, with round trips of 2 ms, and the tunnels used the machines' own cores. The tree had 12 million files, **but only 15 GB and not 2 TB**, which the disks could not hold. Homes were in memory.
+It is one run. Nothing failed, or was wrong or lost.
+
+    forkguard dev load --generate peak --users 4000 --files 12000000 --max-gb 16 --duration 60s --seed 9801 --quick-check --json --share I/16 ...
+    go run ./bench/account table report.json *.samples
+
+| phase | took | the limit | half, 90%, last | users' machines: computing, kernel and packets, disk, host, idle | nodes: the same | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| loading the tree | 382 s | 51 s | 375, 382, 382 s | 3, 1, 0, 1, 94% | 23, 13, 1, 6, 58% | no tail. All waited to be admitted, since the one goroutine that applies was 55 to 64% busy |
+| connecting 4,000 devices | 3.3 s | 0.1 s | 2.4, 2.8, 3.3 s | 18, 30, 0, 3, 49% | 12, 10, 0, 3, 75% | a slower machine: its host took 19% |
+| a minute of the peak | 60.6 s | 60 s | 60.4, 60.5, 60.6 s | 16, 13, 0, 10, 61% | 26, 16, 1, 6, 51% | no tail, as the loop is open |
+| **one read** | **23 ms; the slowest 1%, 124** | **7 ms** | | | | see below |
+| **one small save** | **54 ms; the slowest 1%, 209** | **9 ms** | | | | see below |
+
+"Host" is time that the machine's host took away. The limits are computed:
+
+- A read needs three round trips (to its node, on to the leader and back by a relay, and one among the voters), and one sync, which took 0.7 ms. Its computing is under 0.3 ms.
+- A save needs one more round trip, to a voucher.
+- The leader sends each byte of an import to four voters, which at 10 Gbit/s is 51 s.
+- Connecting takes a few round trips, and each machine's 250 devices about 2 ms of a core each.
+
+| mean wait, ms | read | save |
+| --- | ---: | ---: |
+| the device and its round trip | 6.7 | 8.5 |
+| the node's next item; for a save also admission and blocks | 1.4 | 4.2 |
+| **ordering**: the leader's next entry, the commit, the relay and applying | **19.3** | **19.3** |
+| the reply; for a save, **vouches and a second epoch** first | 1.0 | **30.2** |
+| all | 28.4 | 62.1 |
+
+**The machines mostly waited**, at three to six times the limit for the typical request, and twenty times for the slowest.
+
+- **Ordering.** There were only about 210 epochs a second, and applying one took 2 ms. So applying already fills 44% of its goroutine at the peak, at 140 µs an update, and epochs queue behind it.
+- **Go's collector took 27 to 33% of a node's CPU.** In a trace of one second, marking ran for 170 ms on a learner and for over 210 on a voter, on all cores. A node near 4 GB allows itself only 160 MB of garbage, even with 32 GiB.
+- A node used 2.6 cores to answer 1,800 requests a second. Most of that is what every node repeats: applying, the undo log, the witnesses for vouchers, and their garbage.
+- **The slowest 1% are the busiest devices'.** Those with 32 or more operations under way made 22% of the reads and 70% of the slowest, and 84% of the slowest saves. The machine of the busiest user had 52% of the slowest saves.
+  The worst twentieth of the time held 40% of the slowest reads, and 61% of the saves.
+- **Slow machines spread.** The hosts took from 0 to 20% of a node's time, and ordering took 16 ms on the best nodes and 28 on the worst. In 13 minutes nodes called themselves slow 198 times, and the lead was handed over 9 times.
+
+## Pushed further
+
+These followed on the same tree, one run each. Times are medians and p99s, in ms. Nothing was wrong or lost.
+
+| | reads | saves |
+| --- | --- | --- |
+| a quarter of the peak | 17 / 51 | 39 / 83 |
+| the peak again, with profiles taken | 27 / 172 | 63 / 292 |
+| the peak, with a voter killed that had led until six seconds before | 25 / 140 | 59 / 234 |
+| twice the peak | 66 / over 1% refused | 207 / over 1% refused |
+| three times | 140 / the same | 371 / the same |
+| five times | 449 / the same | 4,178 / the same |
+
+- **Applying gives way first.** From three times the peak its goroutine was 82 to 92% busy, and only 6,200 to 6,700 saves a second were answered. Earlier runs carried five times, but on 300,000 files and even traffic.
+- The killed voter served again 12 s after its start, but was not ready after 100 s: it waited for all others to go over their blocks.
+- A round of collection took one node 42 s.
