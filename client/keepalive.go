@@ -59,7 +59,7 @@ func (k *keepAlive) run() {
 			return
 		}
 		policy := k.client.device.KnownPolicy()
-		if policy == nil || !policy.Collects() || time.Since(used) < policy.CollectionPeriod()/usesPerRound {
+		if policy == nil || time.Since(used) < policy.CollectionPeriod()/usesPerRound {
 			continue
 		}
 		began := time.Now()

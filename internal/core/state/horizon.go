@@ -23,7 +23,7 @@ func (p *Policy) CollectionPeriod() time.Duration {
 	return min(max(p.Retention()/2, time.Second), longest)
 }
 
-// Collects reports whether servers free any blocks. Those of scratch files outlast their rule.
+// Collects reports whether more contents can expire. Those of scratch files outlast their rule.
 func (p *Policy) Collects() bool { return p.Retention() > 0 || p.HadScratch() }
 
 // ClockSlack is how much longer than a retention period honest nodes wait, for

@@ -1,7 +1,6 @@
 #!/bin/bash
 # History has expired once, and retention is then set to forever. After a restart, as at an upgrade, purge must not fail for ever.
 # CONTROL=1: no restart.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
 found 0; start 0; ready 0; save first; ada retention 2s 2>/dev/null
 for i in $(seq 8); do ada mkdir /d$i; sleep 1; done

@@ -211,6 +211,19 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 		s.remote.cache.Drop(h, time.Now())
 		s.counts.swept.Add(1)
 	}
+	s.leftGarbage.Store(false)
+	sweep.Left = func(h format.Hash) {
+		if !live(h) {
+			s.leftGarbage.Store(true)
+		}
+	}
+	for _, waiting := range []*pack.Store{s.disk, s.remote.trash.Store} {
+		for b := range waiting.All() {
+			if b.Used.Before(unusedSince) {
+				sweep.Left(b.Hash)
+			}
+		}
+	}
 	for cached := range s.remote.cache.All() { // of the parts that other nodes sweep, too
 		if cached.Used.Before(unusedSince) && !live(cached.Hash) {
 			s.remote.cache.Drop(cached.Hash, cached.Used)
@@ -223,10 +236,16 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 			group.Go(func() error { return sweep.Run(parts, byte(part)) })
 		}
 	}
-	if err := group.Wait(); err != nil || !s.sweepsPart(0) {
+	if err := errors.Join(group.Wait(), s.wipeLocalCopies(ctx)); err != nil || !s.sweepsPart(0) {
 		return err
 	}
 	return s.remote.Tidy(ctx)
+}
+
+func (s *Store) wipeLocalCopies(ctx context.Context) error {
+	s.walking.Lock()
+	defer s.walking.Unlock()
+	return diskError(errors.Join(s.disk.Wipe(ctx, s.pace), s.remote.cache.Wipe(ctx, s.pace), s.remote.trash.Wipe(ctx, s.pace)))
 }
 
 func (s *Store) sweepsPart(part byte) bool {

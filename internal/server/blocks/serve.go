@@ -300,6 +300,7 @@ func (s *Store) hold(blocks []pack.Block) error {
 		blocks[i].Cold = len(b.Data) > pack.Small && slices.IndexFunc(v.ranked(b.Hash), s.isSelf) != 0
 	}
 	err := s.writes.do(func() error { return s.disk.Put(s.withoutPurged(blocks)) })
+	s.noteArrival(blocks)
 	stray := func(b pack.Block) bool { return !slices.ContainsFunc(blockrpc.Owners(v.ranked(b.Hash)), s.isSelf) }
 	if s.remote != nil || s.members.Load() != v || slices.ContainsFunc(blocks, stray) {
 		s.wantRepair()

@@ -108,7 +108,10 @@ type Store struct {
 	syncing     sync.Mutex
 	writes      diskWrites
 	outbox      outbox
-	freed       freed
+
+	freed         freed
+	leftGarbage   atomic.Bool
+	oldestArrival atomic.Int64 // in Unix nanoseconds
 
 	timing       timing
 	watcher      watcher

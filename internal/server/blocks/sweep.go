@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +16,7 @@ import (
 
 // Sweep frees this node's share of the garbage: the blocks that are not live,
 // and that nobody has put, kept or been told are present since unusedSince.
-// Every node must run it. A restart forgets all uses but the writing of a block.
+// No file of the packs then has their bytes. Every node must run it. A restart forgets all uses but the writing of a block.
 //
 // live must hold for every block that an update refers to, unless that block
 // passed through Put, Keep or Missing after unusedSince, and after Open. It may
@@ -51,10 +52,32 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 	if err != nil {
 		return err
 	}
+	compact := s.disk.Compact
 	if !s.fits(wire.MaxRequest) {
-		return diskError(s.disk.CompactTightly(ctx, s.pace))
+		compact = s.disk.CompactTightly
 	}
-	return diskError(s.disk.Compact(ctx, s.pace))
+	return diskError(errors.Join(compact(ctx, s.pace), s.disk.Wipe(ctx, s.pace)))
+}
+
+// LeftGarbage reports whether the last Sweep has had to leave some in a trash, or on its way to the bucket.
+func (s *Store) LeftGarbage() bool { return s.leftGarbage.Load() }
+
+// TakeOldestArrival returns the earliest last use of the blocks that have been put on the disk since its last call, or zero.
+// A node that has yet to sweep can send garbage.
+func (s *Store) TakeOldestArrival() time.Time {
+	if nanos := s.oldestArrival.Swap(0); nanos != 0 {
+		return time.Unix(0, nanos)
+	}
+	return time.Time{}
+}
+
+func (s *Store) noteArrival(blocks []pack.Block) {
+	for _, b := range blocks {
+		used := b.Used.UnixNano()
+		for old := s.oldestArrival.Load(); old == 0 || used < old; old = s.oldestArrival.Load() {
+			s.oldestArrival.CompareAndSwap(old, used)
+		}
+	}
 }
 
 // SweepMargin is how long before unusedSince a use may be, and yet make Sweep spare its block.

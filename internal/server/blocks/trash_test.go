@@ -151,3 +151,22 @@ func TestTheTrashOfANodeThatHasLeftIsEmptied(t *testing.T) {
 		t.Errorf("the other node's sweep has left %q", left)
 	}
 }
+
+// That copy guards against a delete of the earlier release's that is still under way, and readers can get it.
+func TestASweepSaysIfAnEarlierReleasesTrashKeepsGarbage(t *testing.T) {
+	t.Parallel()
+	for _, want := range []struct {
+		age            time.Duration
+		isLive, isLeft bool
+	}{{time.Hour, false, true}, {time.Hour, true, false}, {25 * time.Hour, false, false}} {
+		store, config := memorys3.Start(t)
+		c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+		blocks, names := someBlocks(1, 1000)
+		store.Write("trash/"+names[0].String()+"/7-A", blocks[0], want.age)
+		c.sweep(func(format.Hash) bool { return want.isLive }, time.Now())
+		isLeft := !want.isLive && len(store.Keys("trash/"))+len(store.Keys("blocks/")) > 0
+		if said := c.nodes[0].LeftGarbage(); said != want.isLeft || isLeft != want.isLeft {
+			t.Errorf("%+v: garbage is left: %v, and the node says: %v", want, isLeft, said)
+		}
+	}
+}

@@ -31,6 +31,10 @@ type Blocks interface {
 	Sweep(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error
 	// SweepMargin is how long before unusedSince a use may be, and yet spare its block.
 	SweepMargin() time.Duration
+	// LeftGarbage reports whether the last Sweep has had to leave some.
+	LeftGarbage() bool
+	// TakeOldestArrival returns the earliest last use of the blocks that have come since its last call, or zero.
+	TakeOldestArrival() time.Time
 	// LacksVersioning reports whether Sweep would fail with bucket.ErrUnversioned.
 	LacksVersioning(ctx context.Context) bool
 }
@@ -51,12 +55,13 @@ type Collector struct {
 	// LastRoundFile is an empty file, dated when the last round that was finished began.
 	// So a round that a restart cuts short, or falls on, is made up for.
 	LastRoundFile string
-	Logger        *slog.Logger
+	// SweptFile keeps Swept over a restart. Without it, that starts from 0.
+	SweptFile string
+	Logger    *slog.Logger
 	// Failing is set from a round that fails until one succeeds.
 	Failing atomic.Bool
-	// Swept is a size of the history, up to the horizon. The node has freed the blocks of all versions that were replaced before it.
-	Swept atomic.Uint64
 
+	swept        sweptState
 	growth       growth
 	slowdown     slowdown
 	last         moment      // of the last round
@@ -128,7 +133,8 @@ func (c *Collector) Run(ctx context.Context) {
 		if first || c.Failing.Load() {
 			wait = min(wait, retryAfter)
 		}
-		hasRounds := policy.Collects() || s != scheduleOf(policy)
+		hasExpired := c.Ledger.History.Horizon() > 1 // so a repair, or the removal of a snapshot, can still make garbage
+		hasRounds := policy.Collects() || hasExpired || s != scheduleOf(policy)
 		if !hasRounds || time.Since(ended) < wait || !first && !s.latest(now).After(done) {
 			continue
 		}
@@ -151,7 +157,7 @@ func (c *Collector) Run(ctx context.Context) {
 func (c *Collector) pace(policy *state.Policy) schedule {
 	size := c.Ledger.History.Tip().Size()
 	now := time.Now()
-	s := c.slowdown.pace(now, scheduleOf(policy), max(c.Swept.Load(), 1) >= c.Ledger.History.Horizon())
+	s := c.slowdown.pace(now, scheduleOf(policy), max(c.Swept(), 1) >= c.Ledger.History.Horizon())
 	if len(c.growth) == 0 || c.slowdown.at.Equal(now) {
 		c.growth.add(now, size)
 	}

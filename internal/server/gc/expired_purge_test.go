@@ -54,17 +54,22 @@ func keepBusy(ctx context.Context, c *inproc.Cluster) {
 	time.Sleep(50 * time.Millisecond)
 }
 
-// leakAndExpire returns a file's first version, which has expired, and a plan to purge the second. Retention is then long again.
+// expire moves the horizon past an epoch. Retention is then long again.
+func expire(ctx context.Context, t *testing.T, c *inproc.Cluster, epoch uint64) {
+	alice := c.Client("alice")
+	ok(t, alice.SetRetention(ctx, time.Second))
+	for c.Frontend(0).Ledger.History.Horizon() <= epoch {
+		keepBusy(ctx, c)
+	}
+	ok(t, alice.SetRetention(ctx, time.Hour))
+}
+
+// leakAndExpire returns a file's first version, which has expired, and a plan to purge the second.
 func leakAndExpire(ctx context.Context, t *testing.T, c *inproc.Cluster) (first *client.File, plan *client.Purge) {
 	alice := c.Client("alice")
 	fixture.Must(alice.WriteFile(ctx, "/leak", []byte("first secret")))
 	first = fixture.Must(alice.OpenFile(ctx, "/leak"))
-	replaced := fixture.Must(alice.WriteFile(ctx, "/leak", []byte("second secret"))).Epoch
-	ok(t, alice.SetRetention(ctx, time.Second))
-	for c.Frontend(0).Ledger.History.Horizon() <= replaced {
-		keepBusy(ctx, c)
-	}
-	ok(t, alice.SetRetention(ctx, time.Hour))
+	expire(ctx, t, c, fixture.Must(alice.WriteFile(ctx, "/leak", []byte("second secret"))).Epoch)
 	fixture.Must(alice.Apply(ctx, client.Remove("/leak")))
 	plan = fixture.Must(alice.PlanPurge(ctx, "/leak"))
 	plan.Versions = append(plan.Versions, plan.Shared...)
@@ -91,6 +96,52 @@ func TestAPurgeSucceedsOnlyWhileEveryNodeHasFreedWhatExpired(t *testing.T) {
 	}
 	c.Stop(2)
 	wantUnswept("node 2 does not answer")
-	c.Restart(2) // which brings back the garbage that is still in a pack
+	ok(t, os.RemoveAll(filepath.Join(c.NodeDir(2), "data", "swept")))
+	c.Restart(2)
 	wantUnswept("node 2 has not freed")
+}
+
+// The version shares a pack with so much else that the pack is not rewritten.
+func TestARestartBringsBackNoVersionThatHadExpired(t *testing.T) {
+	skip.Slow(t)
+	t.Parallel()
+	c := inproc.Start(t, 1)
+	ctx := patient(t)
+	alice := c.Client("alice")
+	fixture.Must(alice.WriteFile(ctx, "/other", noise(1, 60<<10)))
+	fixture.Must(alice.WriteFile(ctx, "/leak", []byte("first secret")))
+	first := fixture.Must(alice.OpenFile(ctx, "/leak"))
+	expire(ctx, t, c, fixture.Must(alice.Apply(ctx, client.Remove("/leak"))).Epoch)
+	ok(t, alice.AwaitSweeps(ctx))
+	c.Stop(0)
+	c.Restart(0)
+	if first.Verify(ctx, io.Discard) == nil {
+		t.Error("the node gives the version again")
+	}
+	ok(t, alice.AwaitSweeps(ctx))
+}
+
+func TestAPurgeWaitsForWhatOnlyARemovedSnapshotHad(t *testing.T) {
+	skip.Slow(t)
+	t.Parallel()
+	c := inproc.Start(t, 1)
+	ctx := patient(t)
+	alice := c.Client("alice")
+	fixture.Must(alice.WriteFile(ctx, "/leak", []byte("first secret")))
+	first := fixture.Must(alice.OpenFile(ctx, "/leak"))
+	ok(t, alice.AddSnapshot(ctx, "kept", fixture.Must(alice.View(ctx))))
+	expire(ctx, t, c, fixture.Must(alice.Apply(ctx, client.Remove("/leak"))).Epoch)
+	ok(t, alice.AwaitSweeps(ctx))
+	ok(t, alice.RemoveSnapshot(ctx, "kept"))
+	if err := alice.AwaitSweeps(ctx); err == nil && first.Verify(ctx, io.Discard) == nil {
+		t.Error("the node says that it has freed a version, and gives it")
+	}
+
+	ok(t, alice.SetRetention(ctx, time.Second))
+	for errors.Is(alice.AwaitSweeps(ctx), client.ErrUnswept) && ctx.Err() == nil {
+		keepBusy(ctx, c)
+	}
+	if first.Verify(ctx, io.Discard) == nil || ctx.Err() != nil {
+		t.Error("the node still gives the version", ctx.Err())
+	}
 }

@@ -29,6 +29,10 @@ func (s stopper) Sweep(ctx context.Context, _ func(format.Hash) bool, _ time.Tim
 
 func (stopper) SweepMargin() time.Duration { return 0 }
 
+func (stopper) LeftGarbage() bool { return false }
+
+func (stopper) TakeOldestArrival() time.Time { return time.Time{} }
+
 func (stopper) LacksVersioning(context.Context) bool { return false }
 
 // briefServer returns a server whose rounds are due every second.
@@ -54,7 +58,7 @@ func TestNoRoundBeginsBeforeTheNodeIsReady(t *testing.T) {
 	ready := func() bool { return time.Now().After(readyAt) }
 	c := gc.Collector{
 		Ready:  ready,
-		Ledger: server.Ledger, LastRoundFile: filepath.Join(t.TempDir(), "diary"), Clock: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Ledger: server.Ledger, Blocks: stopper{}, LastRoundFile: filepath.Join(t.TempDir(), "diary"), Clock: time.Now, Logger: slog.New(slog.DiscardHandler),
 		Propose: func([]byte) error {
 			if !ready() {
 				t.Error("a round has begun")

@@ -6,7 +6,7 @@ import (
 )
 
 // A growth dates the history's sizes since the node's start, and so tells which versions a sweep was late enough for.
-// It knows of no earlier time, since a restart brings back freed blocks that are still in their packs, and takes them for new.
+// It knows of no earlier time, since a restart forgets when blocks were used, and takes many for newer.
 type growth []sighting
 
 type sighting struct {

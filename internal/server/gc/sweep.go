@@ -23,7 +23,7 @@ func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, hor
 	reached, kept := min(c.Ledger.Pruner.PrunedTo(), c.Ledger.History.SavedHorizon()), rootWalk(c.keptContents)
 	// While the horizon is warm, the ledger keeps the states that lead to it from a checkpoint. If it has come to rest, so would their files.
 	isAtRest := horizon == c.Ledger.History.Horizon()
-	isUnswept := max(reached, c.Swept.Load(), 1) < horizon
+	isUnswept := max(reached, c.Swept(), 1) < horizon
 	if isAtRest && isUnswept {
 		from := c.Ledger.History.Saved()
 		if c.Ledger.History.Tip().State.Policy.HadScratch() {
@@ -33,9 +33,11 @@ func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, hor
 			reached, kept = horizon, c.servedContents(recent)
 		}
 	}
-	freed, err = c.sweep(ctx, c.slowdown.before.atLatest(idleSince, reached).Add(margin), kept)
-	if err == nil {
-		c.Swept.Store(max(c.Swept.Load(), min(reached, idle)))
+	unusedSince = c.slowdown.before.atLatest(idleSince, reached).Add(margin)
+	succeeded := c.beginSweep(unusedSince.Add(-margin))
+	freed, err = c.sweep(ctx, unusedSince, kept)
+	if err == nil && !c.Blocks.LeftGarbage() {
+		succeeded(min(reached, idle))
 	}
 	if endsSlowdown && (err == nil || errors.Is(err, bucket.ErrUnversioned)) {
 		c.slowdown = slowdown{}

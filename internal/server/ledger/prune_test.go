@@ -112,6 +112,28 @@ func (a *aging) randomChange(r *rand.Rand) format.Change {
 	return a.write(path())
 }
 
+// The ledger keeps the epochs that lead to a snapshot from the checkpoint before it.
+func TestASnapshotKeepsNoVersionThatWasReplacedJustBeforeIt(t *testing.T) {
+	a := newAging(t)
+	var roots []format.Hash
+	for i := range 3 {
+		write := a.write("a")
+		roots = append(roots, write.Content.Root)
+		a.save(fixture.Update(a.client.Policy, write), 0)
+		if i == 0 {
+			fixture.Must(0, a.Saver.Checkpoint(unpaced))
+		}
+	}
+	a.snapshot(0, a.Size())
+	a.save(fixture.Update(a.client.Policy, a.write("a")), 0)
+	fixture.Must(0, a.Saver.Checkpoint(unpaced))
+	a.limit(epoch.Limits{Horizon: a.Size()})
+	a.prune()
+	if live := a.live(); live[roots[0]] || live[roots[1]] || !live[roots[2]] {
+		t.Errorf("of three versions, the snapshot has the last, and these stay: %v %v %v", live[roots[0]], live[roots[1]], live[roots[2]])
+	}
+}
+
 func TestPruningKeepsWhatIsRetained(t *testing.T) {
 	skip.Slow(t)
 	for seed := range seeded.Seeds(t, 12) {

@@ -100,6 +100,7 @@ type Node struct {
 	// damaged says that the ledger has shown damage, and no successor could be made yet.
 	damaged           atomic.Bool
 	shelf             shelf
+	editingOldLogs    sync.Mutex
 	supply            supply.Client
 	historyHandedOver atomic.Bool // see watchHandOver
 

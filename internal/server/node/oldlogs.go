@@ -3,13 +3,20 @@ package node
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
+	"slices"
+	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/blocks"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 )
 
 // editOldLogs lets edit change, in place, each small block in the logs that have been set aside.
 func (n *Node) editOldLogs(edit func(block []byte)) (err error) {
+	n.editingOldLogs.Lock()
+	defer n.editingOldLogs.Unlock()
 	editItem := func(item []byte, parcels []raftlog.Parcel) {
 		for _, block := range decodeEntry([][]byte{item}).blocks {
 			edit(block)
@@ -43,3 +50,32 @@ func (n *Node) salvageOldLogs() {
 		n.config.Logger.Error("cannot store the small files of a log that was set aside; the next start tries again", "error", err)
 	}
 }
+
+// sweptFile is the collector's. It goes when a log is set aside, since that may have expired blocks.
+const sweptFile = "swept"
+
+// A sweeper sweeps the logs that have been set aside along with the store.
+type sweeper struct {
+	*blocks.Store
+	node       *Node
+	missedLogs bool
+}
+
+// Sweep spares no block in those logs for having been used, since each use has a copy in the store.
+func (s *sweeper) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error {
+	if err := s.Store.Sweep(ctx, live, unusedSince); err != nil {
+		return err
+	}
+	err := s.node.editOldLogs(func(block []byte) {
+		isBlank := !slices.ContainsFunc(block, func(b byte) bool { return b != 0 })
+		if !isBlank && !live(format.BlockHash(block)) {
+			clear(block)
+		}
+	})
+	if s.missedLogs = err != nil; s.missedLogs {
+		s.Logger.Warn("cannot erase expired contents from a log that was set aside", "error", err)
+	}
+	return nil
+}
+
+func (s *sweeper) LeftGarbage() bool { return s.missedLogs || s.Store.LeftGarbage() }

@@ -154,7 +154,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 		CatchUp:    r.markers.catchUp,
 		Broadcast:  func(news frontend.PeerMsg) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
 		Condition:  func() (bool, bool, string) { s := n.Stats(); return s.Drained(), s.cannotDrain(), s.Trouble() },
-		Swept:      func() uint64 { return r.current.Load().collector.Swept.Load() },
+		Swept:      func() uint64 { return r.current.Load().collector.Swept() },
 		Disk:       n.disk,
 		WithBlocks: n.withBlocks,
 		Zones:      zones,
@@ -168,7 +168,8 @@ func (r *replica) serve(l *ledger.Ledger) {
 	collector := &gc.Collector{
 		Ready: func() bool { return r.Status().Ready },
 		Ages:  ages, Clock: n.config.Clock, Hurry: r.hurryCheckpoint,
-		Ledger: l, Blocks: n.blocks, Propose: r.Propose, Barrier: f.Barrier, LastRoundFile: n.path("collected"), Logger: n.config.Logger,
+		LastRoundFile: n.path("collected"), SweptFile: n.path(sweptFile),
+		Ledger: l, Blocks: &sweeper{Store: n.blocks, node: n}, Propose: r.Propose, Barrier: f.Barrier, Logger: n.config.Logger,
 	}
 	collecting.Go(func() { collector.Run(ctx) })
 	cooler := &gc.Cooler{

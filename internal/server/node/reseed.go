@@ -129,6 +129,9 @@ func (n *Node) setDataAside(name string) error {
 	if !n.has(name) {
 		return nil
 	}
+	if err := os.RemoveAll(n.path(sweptFile)); err != nil {
+		return err
+	}
 	kind, _, _ := strings.Cut(name, ".")
 	_, err := n.shelf.put(name, kind+".unused")
 	return err

@@ -44,7 +44,7 @@ func (s *Store) All() iter.Seq[Info] {
 func (s *Store) Skipped() int64 { return s.skipped.Load() }
 
 // Drop forgets a block unless it was used after the given time, and reports
-// whether it did. Until Compact has taken its space, a restart brings it back.
+// whether it did. Until Compact or Wipe has reached it, a restart brings it back.
 func (s *Store) Drop(h format.Hash, unusedAfter time.Time) (dropped bool) {
 	s.update(h, func(at *place, used *tick) {
 		if at.pack != 0 && !s.time(*used).After(unusedAfter) {
@@ -83,6 +83,7 @@ func (s *Store) compact(ctx context.Context, oneIn uint32, pace func(context.Con
 func (s *Store) compactOnce(ctx context.Context, oneIn uint32, pace func(context.Context, int) error) error {
 	kept := map[*file]uint32{}
 	for _, f := range s.allFiles() {
+		length := f.length() // with the records that have been wiped
 		rows, err := s.rows(f)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
@@ -94,7 +95,7 @@ func (s *Store) compactOnce(ctx context.Context, oneIn uint32, pace func(context
 				live += headerSize + r.size
 			}
 		}
-		if live <= all-all/oneIn {
+		if all = max(all, length); live <= all-all/oneIn {
 			kept[f] = live
 		}
 	}

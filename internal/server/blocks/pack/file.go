@@ -20,6 +20,7 @@ import (
 // and the record's offset. Once a pack is sealed, a table beside it gives each
 // record's name, offset and size, and ends in a checksum. Tables only make
 // opening fast: one that is missing or damaged is made again from its pack.
+// A record that has been wiped is all zeros, and in no table.
 const (
 	headerSize = 12
 	rowSize    = 40
@@ -97,6 +98,7 @@ type file struct {
 	disk    vfs.File
 	sealing sync.WaitGroup
 
+	listing sync.RWMutex // keeps the table from being read, or made again, during a wipe
 	reading sync.RWMutex // keeps disk open
 	closed  bool
 

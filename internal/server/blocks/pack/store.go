@@ -179,6 +179,8 @@ func (s *Store) rows(f *file) ([]row, error) {
 	if !sealed {
 		return rows, nil
 	}
+	f.listing.RLock()
+	defer f.listing.RUnlock()
 	return s.readRows(f, size, func([]byte) error { return nil })
 }
 

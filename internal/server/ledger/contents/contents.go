@@ -84,17 +84,23 @@ func (l *Lister) Contents(scratchFrom uint64, pace func() error, visit ContentFu
 	if err != nil {
 		return err
 	}
-	kept, err := l.db.KeptRanges(archive.SortedTogether(copies, limits.BasesBefore(limits.ServedWarmFrom(), policy)))
+	// The ledger keeps the way to each snapshot from a checkpoint, but the files that only that has are garbage.
+	bases := limits.BasesBefore(limits.ServedWarmFrom(), policy)
+	last := len(bases) - 1
+	kept, err := l.db.KeptRanges(bases[last:])
 	if err == nil {
 		err = l.coldContents(&limits, policy, copies, l.db.Blocks(), scratchFrom, pace, visit)
 	}
 	if err != nil {
 		return err
 	}
-	var checkpoints []uint64
-	for _, s := range kept {
-		checkpoints = append(checkpoints, s.Checkpoint)
+	seen := map[format.Hash]bool{}
+	for _, size := range archive.SortedTogether(copies, bases[:last]) {
+		if err := l.filesAt(size, seen, pace, visit); err != nil {
+			return err
+		}
 	}
+	checkpoints := []uint64{kept.Floor()}
 	if scratchFrom <= kept.Floor() || !l.history.Tip().State.Policy.HadScratch() {
 		scratchFrom = kept.Floor()
 	} else {
@@ -123,7 +129,7 @@ func (l *Lister) checkNamesAllFiles() error {
 
 // ServedContents visits the files in every state that clients may ask for: the snapshots,
 // and all from the horizon on. Contents also visits some that only lead from one of this
-// node's checkpoints to such a state, and that other nodes may have freed. It may not
+// node's checkpoints to the horizon, and that other nodes may have freed. It may not
 // run beside Prune. If a part of that history is wanted, it visits the rest, and then fails with ErrWanted.
 // Scratch files count only from the last checkpoint on.
 func (l *Lister) ServedContents(pace func() error, visit ContentFunc) error {
@@ -163,19 +169,21 @@ func (l *Lister) ServedContentsThrough(get store.BlockFunc, pace func() error, v
 	}
 	seen := map[format.Hash]bool{}
 	for _, size := range sizes {
-		v, err := l.past.ViewFromDisk(size, pace)
-		if errors.Is(err, store.ErrWanted) {
+		if err := l.filesAt(size, seen, pace, visit); errors.Is(err, store.ErrWanted) {
 			incomplete = cmp.Or(incomplete, err)
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		if err := filesBelow(v.Files, seen, pace, visit); err != nil {
+		} else if err != nil {
 			return err
 		}
 	}
 	return cmp.Or(l.written(func(size uint64) bool { return size > horizon }, saved, pace, visit), incomplete)
+}
+
+func (l *Lister) filesAt(size uint64, seen map[format.Hash]bool, pace func() error, visit ContentFunc) error {
+	v, err := l.past.ViewFromDisk(size, pace)
+	if err != nil {
+		return err
+	}
+	return filesBelow(v.Files, seen, pace, visit)
 }
 
 // filesBelow visits all but the scratch files in a directory and below it, unless a directory with the same hash has been seen.

@@ -1,0 +1,75 @@
+package pack
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func dropAll(s *Store, blocks []Block) {
+	for _, b := range blocks {
+		s.Drop(b.Hash, time.Now().Add(time.Hour))
+	}
+}
+
+// The power is cut before every operation of a wipe, and after it.
+func TestWipedBlocksStayAwayAndNoCrashListsOne(t *testing.T) {
+	mem, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	var mu sync.Mutex
+	var crashes []*vfs.MemFS
+	s := mustOpen(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, percent := range []int{0, 50, 100} {
+			if crashes != nil {
+				crashes = append(crashes, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rng}))
+			}
+		}
+		return nil
+	})))
+	kept, garbage := newBlocks(20, 3000), newBlocks(3, 3000)
+	must(t, s.Put(slices.Concat(garbage[:1], kept[:10], garbage[1:], kept[10:])))
+	dropAll(s, garbage)
+	crashes = []*vfs.MemFS{}
+	must(t, s.Wipe(t.Context(), unpaced))
+	crashes = append(crashes, mem.CrashClone(vfs.CrashCloneCfg{}))
+	for i, disk := range crashes {
+		s := mustOpen(t, disk)
+		if listed := int(s.Count()); lost(t, s, kept) > 0 || listed != len(kept)+len(garbage)-lost(t, s, garbage) {
+			t.Fatalf("after cut %d of %d, a block is lost, or is listed though it is gone", i, len(crashes))
+		}
+		must(t, s.Close())
+	}
+
+	s = mustOpen(t, crashes[len(crashes)-1])
+	defer s.Close()
+	data := make([]byte, s.file(1).length())
+	_, err := s.file(1).readAt(data, 0)
+	must(t, err)
+	for _, b := range garbage {
+		if s.Has(b.Hash) || bytes.Contains(data, b.Data[:16]) {
+			t.Error("a wiped block is still there")
+		}
+	}
+}
+
+func TestWipedBlocksCountAsGarbage(t *testing.T) {
+	s := mustOpen(t, vfs.NewMem())
+	defer s.Close()
+	blocks := newBlocks(10, 3000)
+	must(t, s.Put(blocks))
+	for i := range 3 {
+		dropAll(s, blocks[i:i+1])
+		must(t, s.Compact(t.Context(), unpaced))
+		must(t, s.Wipe(t.Context(), unpaced))
+	}
+	if _, size := s.Usage(); size != 7*(headerSize+3000) || lost(t, s, blocks[3:]) > 0 {
+		t.Errorf("seven blocks take %d bytes, or one is lost", size)
+	}
+}
