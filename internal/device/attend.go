@@ -12,15 +12,14 @@ const attendEvery = time.Second
 // attendIfNamed keeps a session open while the policy names the device as a listener, since nodes can ask only a connected
 // device to vouch and to countersign. It takes a request to notice that a node has been paused or cut off. The mutex is held.
 func (se *session) attendIfNamed() {
-	isNamed := func() bool { return se.enrolled && se.fatal == nil && se.verifier.Policy.Listens(se.verifier.Device) }
-	if se.attending || !isNamed() {
+	if se.attending || !se.isNamed() {
 		return
 	}
 	se.attending = true
 	se.running.Go(func() {
 		for pause := time.Duration(0); sleep(se.ctx, pause); pause = attendEvery {
 			se.mu.Lock()
-			se.attending = isNamed()
+			se.attending = se.isNamed()
 			isOver := !se.attending
 			isQuiet := se.conn == nil || time.Since(se.lastAnswered) >= attendEvery/2
 			se.mu.Unlock()
@@ -32,4 +31,8 @@ func (se *session) attendIfNamed() {
 			}
 		}
 	})
+}
+
+func (se *session) isNamed() bool {
+	return se.enrolled && se.fatal == nil && se.verifier.Policy.Listens(se.verifier.Device)
 }

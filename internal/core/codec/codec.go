@@ -50,11 +50,14 @@ func Append(buf []byte, v Value) []byte {
 }
 
 // Borrow calls use with prefix and the encoding of v, which it must not keep.
-func Borrow(prefix []byte, v Value, use func([]byte)) {
+func Borrow(prefix []byte, v Value, use func([]byte)) { BorrowFunc(prefix, v.Code, use) }
+
+// BorrowFunc is Borrow for a layout that code writes. Unlike a Value, that can stay on the caller's stack.
+func BorrowFunc(prefix []byte, code func(*Coder), use func([]byte)) {
 	c := coders.Get().(*Coder)
 	defer c.release()
 	c.buf = append(c.room[:0], prefix...)
-	v.Code(c)
+	code(c)
 	if use(c.buf); cap(c.buf) <= 1<<20 {
 		c.room = c.buf
 	}

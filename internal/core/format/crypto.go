@@ -4,6 +4,8 @@ package format
 
 import (
 	"crypto/sha256"
+	"encoding"
+	"encoding/binary"
 	"encoding/hex"
 	"slices"
 	"sync/atomic"
@@ -71,18 +73,28 @@ func Sum(d Domain, data []byte) (sum Hash) {
 }
 
 // SumOf hashes the encoding of v in a domain.
-func SumOf(d Domain, v codec.Value) (h Hash) {
-	codec.Borrow([]byte{byte(d)}, v, func(b []byte) { h = sha256.Sum256(b) })
+func SumOf(d Domain, v codec.Value) Hash { return sumCoded(d, v.Code) }
+
+// sumCoded hashes what code writes, and allocates nothing.
+func sumCoded(d Domain, code func(*codec.Coder)) (h Hash) {
+	codec.BorrowFunc([]byte{byte(d)}, code, func(b []byte) { h = sha256.Sum256(b) })
 	return h
 }
 
-// SumPair hashes two hashes in a domain.
+// SumPair hashes two hashes in a domain. Tries and histories do little else, and a quarter of sha256.Sum256 would
+// go to padding. So the message is padded here, and the sum is read from the saved state, whose layout package hash keeps stable.
 func SumPair(d Domain, left, right *Hash) Hash {
-	var b [65]byte
-	b[0] = byte(d)
-	copy(b[1:], left[:])
-	copy(b[33:], right[:])
-	return sha256.Sum256(b[:])
+	const size = 1 + 2*len(Hash{})
+	var padded [2 * sha256.BlockSize]byte
+	padded[0] = byte(d)
+	*(*Hash)(padded[1:]) = *left
+	*(*Hash)(padded[1+len(left):]) = *right
+	padded[size] = 0x80
+	binary.BigEndian.PutUint16(padded[len(padded)-2:], uint16(8*size))
+	h := sha256.New()
+	h.Write(padded[:])
+	state, _ := h.(encoding.BinaryAppender).AppendBinary(padded[:0])
+	return Hash(state[len("sha\x03"):])
 }
 
 // MaxBlock is the size of the largest block.

@@ -27,10 +27,10 @@ func (h *Head) Code(c *codec.Coder) {
 // Claim returns what a node signs when it hands out h. Heads of different
 // generations never contradict each other, so the generation is signed too.
 func (h Head) Claim(fs Hash, generation uint32) Claim {
-	return Claim{DomainHead, fs, SumOf(DomainHead, codec.Func(func(c *codec.Coder) {
+	return Claim{DomainHead, fs, sumCoded(DomainHead, func(c *codec.Coder) {
 		codec.Uint(c, &generation)
 		h.Code(c)
-	}))}
+	})}
 }
 
 // Probe returns a ticket that nobody could have made before h existed. No
@@ -190,12 +190,12 @@ func (v *Vouch) Code(c *codec.Coder) {
 // of the history at v.Size. The policy's hash takes the place of the file
 // system's id, which it covers.
 func (v *Vouch) Claim(policy, root Hash) Claim {
-	return Claim{DomainVouch, policy, SumOf(DomainVouch, codec.Func(func(c *codec.Coder) {
+	return Claim{DomainVouch, policy, sumCoded(DomainVouch, func(c *codec.Coder) {
 		codec.Uint(c, &v.Device)
 		codec.Uint(c, &v.Base)
 		codec.Uint(c, &v.Size)
 		root.Code(c)
-	}))}
+	})}
 }
 
 // MerkleList is an RFC 6962 tree over a few hashes, kept level by level.

@@ -176,3 +176,14 @@ func BenchmarkVector(b *testing.B) {
 		})
 	}
 }
+
+func TestAPairIsHashedAsAnyOtherMessage(t *testing.T) {
+	var left, right Hash
+	for d := range DomainPinChanges {
+		sum := SumPair(d, &left, &right)
+		if want := Sum(d, append(left[:], right[:]...)); sum != want {
+			t.Fatalf("in domain %d the hash is %v, want %v", d, sum, want)
+		}
+		left, right = right, sum
+	}
+}

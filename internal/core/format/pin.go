@@ -29,10 +29,10 @@ func Ticket(d DeviceID, structure Hash) Hash {
 	if d.IsJob() {
 		d = FirstJob
 	}
-	return SumOf(DomainTicket, codec.Func(func(c *codec.Coder) {
+	return sumCoded(DomainTicket, func(c *codec.Coder) {
 		codec.Uint(c, &d)
 		structure.Code(c)
-	}))
+	})
 }
 
 // A Receipt is a node's word that a head is pinned for a device.
@@ -76,16 +76,16 @@ func (r *Release) IsSigned() bool { return r.Signature != Signature{} }
 
 // Release returns that of a read.
 func (s *Structure) Release() Release {
-	digest := SumOf(DomainChanges, codec.Func(func(c *codec.Coder) {
+	digest := sumCoded(DomainChanges, func(c *codec.Coder) {
 		c.Fixed(s.Nonce[:])
 		codec.List(c, &s.Queries, MaxQueries)
-	}))
+	})
 	return Release{s.Device, s.View, digest, s.Signature}
 }
 
 // Hash returns that of the read: of its body with zeros for the nonce, and the digest for the queries.
 func (r *Release) Hash() Hash {
-	return SumOf(DomainStructure, codec.Func(func(c *codec.Coder) {
+	return sumCoded(DomainStructure, func(c *codec.Coder) {
 		var nonce [16]byte
 		op := OpRead
 		codec.Uint(c, &r.Device)
@@ -93,7 +93,7 @@ func (r *Release) Hash() Hash {
 		r.View.Code(c)
 		codec.Uint(c, &op)
 		r.Digest.Code(c)
-	}))
+	})
 }
 
 // PinChanges are what an epoch does to the tally, beside what its structures do.

@@ -15,7 +15,7 @@ func (s *Structure) Redact() Structure {
 		return redacted
 	}
 	redacted.Redacted = true
-	redacted.Digest = SumOf(DomainChanges, codec.Func(s.redactable))
+	redacted.Digest = sumCoded(DomainChanges, s.redactable)
 	redacted.Nonce = [16]byte{}
 	redacted.Update.Changes = nil
 	redacted.Update.Link = nil

@@ -213,9 +213,9 @@ func (s *Structure) Hash() Hash {
 	}
 	if s.Op == OpUpdate && !s.Redacted {
 		redacted := s.Redact()
-		return SumOf(DomainStructure, codec.Func(redacted.body))
+		return sumCoded(DomainStructure, redacted.body)
 	}
-	return SumOf(DomainStructure, codec.Func(s.body))
+	return sumCoded(DomainStructure, s.body)
 }
 
 // Items counts its queries and changes. Each can take 3 bytes in a message and
@@ -288,11 +288,11 @@ func (n *Counted) Code(c *codec.Coder) {
 // CountedLeaf returns the element of an epoch's list for the structure with
 // hash h. It covers the signature, so a node answers for a bad one.
 func CountedLeaf(h Hash, sig Signature, r Result) Hash {
-	return SumOf(DomainListLeaf, codec.Func(func(c *codec.Coder) {
+	return sumCoded(DomainListLeaf, func(c *codec.Coder) {
 		h.Code(c)
 		sig.Code(c)
 		r.Code(c)
-	}))
+	})
 }
 
 // A DeviceRecord is what the state remembers of a device beside its counter.

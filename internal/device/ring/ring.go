@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 )
 
 // A Ring is two files. When the newer has Half bytes it replaces the older.
@@ -33,7 +34,8 @@ func (r *Ring) Add(record []byte) error {
 	framed = binary.BigEndian.AppendUint32(append(framed, record...), uint32(len(record)))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	file, err := os.OpenFile(r.Path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	// O_NONBLOCK means nothing for a file, but spares package os four calls to set and clear it.
+	file, err := os.OpenFile(r.Path, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NONBLOCK, 0o600)
 	if err != nil {
 		return err
 	}
