@@ -39,8 +39,28 @@ func TestThePartsOfABudgetFitInIt(t *testing.T) {
 	for whole := 256 << 20; whole < 1<<40; whole += whole / 7 {
 		b := divide(whole)
 		live := b.Tree + b.Tree/TreePerIndex + b.buffer(usualBuffers, 0)
-		if live+int(b.room(uint64(live))) > whole {
-			t.Errorf("with %d MB, %d MB may be live, and %d MB garbage", whole>>20, live>>20, b.room(uint64(live))>>20)
+		room := b.room(survivors{live: uint64(live), scanned: uint64(live)})
+		if live+int(room) > whole {
+			t.Errorf("with %d MB, %d MB may be live, and %d MB garbage", whole>>20, live>>20, room>>20)
+		}
+	}
+}
+
+func TestTheRoomForGarbageFollowsTheWorkOfACollection(t *testing.T) {
+	const mib, gib = 1 << 20, 1 << 30
+	for _, test := range []struct {
+		whole int
+		last  survivors
+		want  uint64
+	}{
+		{32 * gib, survivors{live: 4 * gib, scanned: 10 * mib}, 512 * mib},
+		{32 * gib, survivors{live: 4 * gib, scanned: 200 * mib}, 1200 * mib},
+		{32 * gib, survivors{live: 4 * gib, scanned: gib}, 2 * gib},
+		{8 * gib, survivors{live: 4 * gib, scanned: gib}, 512 * mib},
+		{8 * gib, survivors{live: 7*gib + 212*mib, scanned: gib}, 100 * mib},
+	} {
+		if got := divide(test.whole).room(test.last); got != test.want {
+			t.Errorf("with %d GiB and %+v, the room is %d MiB, want %d", test.whole/gib, test.last, got/mib, test.want/mib)
 		}
 	}
 }

@@ -18,7 +18,7 @@ func TestANodesGoalDoesNotMultiplyWithWhatIsLive(t *testing.T) {
 	metrics.Read(sizes)
 	runtime.KeepAlive(sudden)
 	live, goal := sizes[1].Value.Uint64(), sizes[2].Value.Uint64()
-	if goal > live+mostGarbage+64<<20 {
+	if goal > live+mostGarbage(usualRoom)+64<<20 {
 		t.Errorf("with %d MB live, the heap may grow to %d MB", live>>20, goal>>20)
 	}
 }

@@ -37,11 +37,13 @@ func HugePages(ctx context.Context, bytes int) {
 	release()
 	debug.FreeOSMemory() // or Go would do that bit by bit, and undo the backing
 	go func() {
-		sizes := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/gc/heap/live:bytes"}}
+		sizes := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
+		var last survivors
 		for backed, tick := 0, time.Tick(100*time.Millisecond); ctx.Err() == nil; <-tick {
 			metrics.Read(sizes)
-			objects, unused, live := sizes[0].Value.Uint64(), sizes[1].Value.Uint64(), sizes[2].Value.Uint64()
-			for want := min(int(reach(objects, unused, live)/hugePage), len(pages)); backed < want; backed++ {
+			last.update()
+			objects, unused := sizes[0].Value.Uint64(), sizes[1].Value.Uint64()
+			for want := min(int(reach(objects, unused, last)/hugePage), len(pages)); backed < want; backed++ {
 				back(pages[backed])
 			}
 		}
@@ -49,12 +51,12 @@ func HugePages(ctx context.Context, bytes int) {
 }
 
 // reach guesses how far the heap will extend at the next collection.
-func reach(objects, unused, live uint64) uint64 {
+func reach(objects, unused uint64, last survivors) uint64 {
 	if objects < busy {
 		return (objects + unused) * 5 / 4
 	}
 	const stacksAndGaps = 64 << 20
-	return max(objects, live+NodeBudget().room(live)) + unused + uint64(Buffer(stacksAndGaps, 0))
+	return max(objects, last.live+NodeBudget().room(last)) + unused + uint64(Buffer(stacksAndGaps, 0))
 }
 
 // Warm is HugePages that has the kernel back all of them now, and the gaps in the
