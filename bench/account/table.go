@@ -156,7 +156,7 @@ func printPhases(w io.Writer, shares []report.Share, nodes, clients []machine) {
 
 // printNodes shows all nodes together, and then each, those with the most slow reads first.
 func printNodes(w io.Writer, nodes []machine, replay report.Phase) {
-	stages := []string{"read_prepare", "read_order", "read_answer", "save_prepare", "save_order", "save_answer", "apply", "log_sync"}
+	stages := []string{"read_prepare", "read_order", "read_answer", "save_prepare", "save_order", "save_answer", "log_gather", "log_commit", "log_sync", "log_queue", "apply"}
 	heading(w, fmt.Sprintf("node | reads | over %g ms | %s, ms | its process's cores | %s", 1000*slow, strings.Join(stages, " | "), usageHeading))
 	usages, all := map[string]usage{}, usage{}
 	for _, m := range nodes {

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/node"
+	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/raftlog/wal"
 	"forkguard.dev/forkguard/internal/sys/latency"
 )
@@ -82,8 +83,11 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 	}
 }
 
-func nodeStages(m *frontend.Meters) stages {
-	byLabel := map[string]*latency.Histogram{"reply": &m.Reply, "apply": &m.Apply, "checkpoint": &m.Checkpoint, "log_sync": &wal.Syncs}
+func nodeStages(m *frontend.Meters, log *raftlog.Meters) stages {
+	byLabel := map[string]*latency.Histogram{
+		"reply": &m.Reply, "apply": &m.Apply, "checkpoint": &m.Checkpoint,
+		"log_gather": &log.Gather, "log_commit": &log.Commit, "log_sync": &wal.Syncs, "log_queue": &log.Queue,
+	}
 	for kind, s := range map[string]*frontend.Stages{"read": &m.Reads, "save": &m.Saves} {
 		byLabel[kind] = &s.Total
 		byLabel[kind+"_prepare"] = &s.Prepare

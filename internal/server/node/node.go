@@ -91,6 +91,7 @@ type Node struct {
 	proposals sync.Map
 
 	meters    frontend.Meters
+	logMeters raftlog.Meters
 	blocks    *blocks.Store
 	mesh      *mesh.Mesh
 	peerConns sync.Map // of *wire.Conn: see servePeer
@@ -458,7 +459,7 @@ func (s Stats) Trouble() string {
 }
 
 // Meters returns the node's histograms of latency, and its counts of signatures.
-func (n *Node) Meters() *frontend.Meters { return &n.meters }
+func (n *Node) Meters() (*frontend.Meters, *raftlog.Meters) { return &n.meters, &n.logMeters }
 
 // Stats returns the present figures.
 func (n *Node) Stats() Stats {

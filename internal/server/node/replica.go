@@ -87,7 +87,7 @@ func (n *Node) openReplica() (*replica, error) {
 	r.membersMu.Lock()
 	log, err := raftlog.Open(raftlog.Config{
 		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
-		Machine: r, Logger: n.config.Logger, Pace: pace,
+		Machine: r, Logger: n.config.Logger, Meters: &n.logMeters, Pace: pace,
 		Digest: r.digest, Keep: n.config.keep, Refusal: n.refusal(), Failed: n.fail, Partial: r.current.Load().ledger.History.Partial(),
 		SetTerm:    func(term uint64) { r.current.Load().ledger.History.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.History.Term() },

@@ -351,7 +351,7 @@ func (l *Log) handleMessage(p *peer, m message) {
 	case m.delay != nil:
 		l.receiveDelay(p, m.delay)
 	case l.leading():
-		l.batch.gather(p.id, m.item)
+		l.batch.gather(p.id, m.item, l.host.now())
 	}
 }
 

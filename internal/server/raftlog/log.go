@@ -62,6 +62,7 @@ type Config struct {
 	Endpoint *wire.Endpoint
 	Machine  Machine
 	Logger   *slog.Logger
+	Meters   *Meters
 
 	// Pace is the least time between entries while proposals crowd in. An
 	// entry waits for the one before to be committed, but only for twice this.
@@ -203,6 +204,7 @@ type Log struct {
 // been called.
 func Open(cfg Config) (*Log, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.Meters = cmp.Or(cfg.Meters, new(Meters))
 	cfg.Keep = cmp.Or(cfg.Keep, heap.Buffer(128<<20, 16<<20))
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 10*time.Second)
 	cfg.relayFrom = cmp.Or(cfg.relayFrom, relayFrom)

@@ -30,6 +30,7 @@ const (
 type machineProgress struct {
 	applied, durable uint64
 	wake             signal
+	queued           stopwatch
 	moved            int // the last tick at which it applied an entry, or had none to apply
 	keptUp           int // the last tick at which it was not replaying
 
@@ -103,6 +104,7 @@ func (l *Log) applyLoop() {
 		var list []*pb.Entry
 		if !restore && l.machine.applied < l.hard.commit {
 			list = l.entries.after(l.machine.applied, l.hard.commit, maxAppend)
+			l.machine.queued.reach(l.machine.applied+1, l.host.now(), &l.cfg.Meters.Queue)
 		}
 		l.mu.Unlock()
 		switch {
@@ -127,6 +129,7 @@ func (l *Log) apply(list []*pb.Entry) {
 		l.mu.Lock()
 		l.machine.applied, l.machine.moved = e.GetIndex(), l.ticks
 		l.auditEntry(e)
+		l.machine.queued.reach(e.GetIndex()+1, l.host.now(), &l.cfg.Meters.Queue)
 		if l.unlock(); l.ctx.Err() != nil {
 			return
 		}

@@ -113,6 +113,9 @@ func (l *Log) handleReady(rd raft.Ready) {
 		if l.hard.commit > before {
 			l.leader.moved = l.ticks
 			l.resigned = 0
+			now := l.host.now()
+			l.batch.committing.reach(l.hard.commit, now, &l.cfg.Meters.Commit)
+			l.machine.queued.start(l.hard.commit, now)
 			defer l.wakeFeeds(false) // last, so that voters are served first
 			l.machine.wake.raise()
 		}
