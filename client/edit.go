@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -16,8 +17,11 @@ type Edit = content.Edit
 // An Extent is the bytes of a file from Start up to End.
 type Extent = content.Extent
 
+// maxCachedEdit is how many bytes of one edit's new blocks stay in memory.
+const maxCachedEdit = 8 << 20
+
 // Rewrite is [Client.Upload] for a new version of f, to be written at path. Of
-// a large file it reads and sends only the blocks that the edit touches, and
+// a large file it reads and sends only the segments of 16 KB that the edit touches, and
 // holes take no room.
 func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, error) {
 	c := f.client
@@ -34,7 +38,13 @@ func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, erro
 	}
 	alive := c.keepAlive(ctx)
 	defer alive.stop()
-	ref, block, err := c.writer.Noting(alive.add).Rewrite(ctx, base, content.NewReader(f.info.ref, f.getter(true)), e)
+	var made atomic.Int64
+	keep := func(h format.Hash, block []byte) { // The next edit is likely to need it.
+		if made.Add(int64(len(block))) <= maxCachedEdit {
+			c.cache.Remember(h, block)
+		}
+	}
+	ref, block, err := c.writer.Noting(alive.add).Keeping(keep).Rewrite(ctx, base, content.NewReader(f.info.ref, f.source(keepBlocks)), e)
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}

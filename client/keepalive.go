@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
 const (
@@ -25,6 +27,7 @@ type keepAlive struct {
 
 	mu     sync.Mutex
 	blocks []format.Hash
+	kept   []rootAtLevel // indexes of an old version, whose blocks have not been listed yet
 	known  map[format.Hash]struct{}
 }
 
@@ -35,7 +38,8 @@ func (c *Client) keepAlive(ctx context.Context) *keepAlive {
 	return k
 }
 
-func (k *keepAlive) add(h format.Hash) {
+// add takes a block, and all below it if it has more than one level.
+func (k *keepAlive) add(h format.Hash, levels uint8) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.known == nil {
@@ -47,6 +51,9 @@ func (k *keepAlive) add(h format.Hash) {
 	}
 	k.known[h] = struct{}{}
 	k.blocks = append(k.blocks, h)
+	if levels > 1 {
+		k.kept = append(k.kept, rootAtLevel{h, levels})
+	}
 }
 
 func (k *keepAlive) run() {
@@ -71,6 +78,7 @@ func (k *keepAlive) run() {
 
 // use need not look at the answers. If a block is gone all the same, the update is reported as not saved.
 func (k *keepAlive) use() error {
+	listing := k.listKept()
 	k.mu.Lock()
 	blocks := k.blocks
 	k.mu.Unlock()
@@ -80,5 +88,22 @@ func (k *keepAlive) use() error {
 			return err
 		}
 	}
+	return listing
+}
+
+// listKept is put off until it is needed, since most edits are over long before.
+func (k *keepAlive) listKept() error {
+	k.mu.Lock()
+	kept := k.kept
+	k.mu.Unlock()
+	for _, index := range kept {
+		err := k.client.eachBlock(k.ctx, index.root, index.levels, func(h format.Hash) { k.add(h, 1) })
+		if err != nil && !errors.Is(err, blockrpc.ErrMissing) {
+			return err
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.kept = k.kept[len(kept):]
 	return nil
 }

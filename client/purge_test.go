@@ -164,7 +164,7 @@ func testAPurgeHarmsNoPresentFile(t *testing.T) {
 	alice.apply(client.Write("/copy", alice.OpenInfo(alice.stat("/leak")).Content(), none))
 	const oneLeaf = 768 << 10
 	alice.apply(alice.file("/leak", string(make([]byte, oneLeaf))))
-	alice.apply(alice.file("/zeros", string(make([]byte, 3*oneLeaf))))
+	alice.apply(alice.extended("/zeros", alice.OpenInfo(alice.stat("/leak")), 3*oneLeaf))
 	alice.apply(alice.file("/leak", "secret"))
 	alice.apply(alice.file("/leak", "clean"))
 	alice.ok(alice.Purge(alice.ctx, alice.planPurge("/leak", []int64{6}, "/copy", "/leak", "/zeros")))

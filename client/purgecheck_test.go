@@ -18,7 +18,7 @@ func TestAPurgeSparesAVersionThatReturnsAfterItsPlan(t *testing.T) {
 			cluster, alice, _ := start(t, 1)
 			path, text := "/leak", string(make([]byte, oneLeaf))
 			alice.apply(alice.file(path, text))
-			content := alice.OpenInfo(alice.stat(path)).Content()
+			file := alice.OpenInfo(alice.stat(path))
 			old := alice.keepSnapshot("old")
 			alice.apply(client.Remove(path))
 			plan := alice.planPurge(path, []int64{oneLeaf})
@@ -27,10 +27,10 @@ func TestAPurgeSparesAVersionThatReturnsAfterItsPlan(t *testing.T) {
 				alice.ok(old.Restore(alice.ctx, path, nil))
 			case "copied":
 				path = "/copy"
-				alice.apply(client.Write(path, content, none))
+				alice.apply(client.Write(path, file.Content(), none))
 			case "inside a longer file":
 				path, text = "/longer", text+text+text
-				alice.apply(alice.file(path, text))
+				alice.apply(alice.extended(path, file, 3*oneLeaf))
 			default:
 				alice.ok(old.Restore(alice.ctx, path, nil))
 				alice.expireHistory(cluster)

@@ -141,18 +141,6 @@ func (s *Subtree) Matches(ctx context.Context, file *Info, r io.Reader) (bool, e
 	if f.regular() != nil {
 		return false, nil
 	}
-	same, err := content.Matches(ctx, r, f.info.ref, f.getIndex)
+	same, err := content.Matches(ctx, r, f.info.ref, f.source(keepMemos))
 	return same, fail("compare", f.path, err)
-}
-
-func (f *File) getIndex(ctx context.Context, h format.Hash, size int) ([]byte, error) {
-	key := sha256.Sum256(fmt.Appendf(nil, "index %x", h[:]))
-	if block := f.client.cache.Memo(key); block != nil {
-		return block, nil
-	}
-	block, err := f.getter(false)(ctx, h, size)
-	if err == nil {
-		f.client.cache.PutMemo(key, block)
-	}
-	return block, err
 }

@@ -34,10 +34,12 @@ func (c *Client) baseFor(ctx context.Context, name string) (content.Base, error)
 // base is for a new version of f that is to be written at name, in zone.
 func (f *File) base(name string, zone *secret.Zone) content.Base {
 	base := content.Base{Keys: zone.Newest(), Uploads: uploadsTo{f.client.uploads, path.Dir(name)}, IsPurged: f.client.isForbidden, IsStored: f.client.isStored}
+	base.Segments = f.client.device.KnownPolicy().Settings.Apply >= format.ApplySegments
+	base.IsRekeyed = f.info.generation != nil && f.info.generation != base.Keys
 	// Whoever knew an older key must not learn that the new version is the same.
 	// In a larger file the digests see to that.
 	if f.info.ref.Levels > 1 || f.info.generation == base.Keys {
-		base.Old = content.NewReader(f.info.ref, f.getter(true))
+		base.Old = content.NewReader(f.info.ref, f.source(keepBlocks))
 	}
 	return base
 }

@@ -290,7 +290,7 @@ func (w *Watcher) madeDir(ctx context.Context, at format.Path, earlier [][]forma
 // HasPrefix reports whether f begins with all the bytes of old, as it does if it
 // has only been appended to. It fetches none of the blocks that the two share.
 func (f *File) HasPrefix(ctx context.Context, old *File) (bool, error) {
-	newer := content.NewReader(f.info.ref, f.getter(true))
-	has, err := newer.HasPrefix(ctx, content.NewReader(old.info.ref, old.getter(true)))
+	newer := content.NewReader(f.info.ref, f.source(keepBlocks))
+	has, err := newer.HasPrefix(ctx, content.NewReader(old.info.ref, old.source(keepBlocks)))
 	return has, fail("compare", f.path, err)
 }

@@ -50,6 +50,8 @@ const (
 	DomainJob
 	DomainRoster
 	DomainPinChanges
+	DomainSegment
+	DomainSegmentTable
 )
 
 // A Hash is a SHA-256 digest.
@@ -100,8 +102,13 @@ func SumPair(d Domain, left, right *Hash) Hash {
 // MaxBlock is the size of the largest block.
 const MaxBlock = 4<<20 + 1024
 
-// BlockHash returns the name of a block.
-func BlockHash(block []byte) Hash { return Sum(DomainBlock, block) }
+// BlockHash returns the name of a block. That of a segmented one is the hash of its table.
+func BlockHash(block []byte) Hash {
+	if whole, ok := wholeExcerpt(block); ok && whole.Table.holdsAll(0, whole.Data) {
+		return whole.Table.Name()
+	}
+	return Sum(DomainBlock, block)
+}
 
 type (
 	// A PublicKey identifies a device or a node. It is an Ed25519 key.

@@ -49,7 +49,7 @@ func (c *Cache) Get(h format.Hash) []byte {
 	if block == nil && c.disk != nil {
 		block = c.disk.read(h, func(block []byte) bool { return format.BlockHash(block) == h })
 		if block != nil {
-			c.remember(h, block)
+			c.Remember(h, block)
 		}
 	}
 	return block
@@ -57,13 +57,14 @@ func (c *Cache) Get(h format.Hash) []byte {
 
 // Put keeps a block whose hash is known to be h. It never waits for the disk.
 func (c *Cache) Put(h format.Hash, block []byte) {
-	c.remember(h, block)
+	c.Remember(h, block)
 	if c.disk != nil && len(block) >= minOnDisk {
 		c.disk.enqueue(h, block)
 	}
 }
 
-func (c *Cache) remember(h format.Hash, block []byte) {
+// Remember is Put for the memory alone. Nothing checks that against its name, so h may be any that no other bytes have.
+func (c *Cache) Remember(h format.Hash, block []byte) {
 	if cost := int64(cap(block)) + bookkeeping; cost <= c.memory.limit {
 		c.mu.Lock()
 		defer c.mu.Unlock()

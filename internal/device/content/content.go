@@ -1,6 +1,11 @@
 // Package content turns a stream of bytes into a tree of encrypted blocks, and
 // back. Leaves are cut where the contents say, so an edit changes few of them.
 // Each block has its own random key, held by the index above it.
+//
+// The lowest indexes list parts: whole leaves, runs of a leaf's segments, and holes. These hold:
+//   - An index gives the keys of its own bytes and of no others, and no digest of bytes that it lacks.
+//   - A root is an index or a plain leaf, as an entry has room for one key only.
+//   - The runs of one leaf lie below one index, and are at least two thirds of the leaf: see tidy.go.
 package content
 
 import (
@@ -8,7 +13,6 @@ import (
 	"fmt"
 	"math"
 
-	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
@@ -20,8 +24,12 @@ const (
 	minLeaf     = 768 << 10
 	maxLeaf     = 4 << 20
 	averageBits = 18 // a cut comes 256 KiB after minLeaf, on average
-	fanout      = 1024
-	maxLevels   = 8 // more than any size needs
+	maxLevels   = 8  // more than any size needs
+
+	// fanout is how many children an index gets when it is split, which it is at twice that.
+	fanout = 64
+	// maxChildren is the most that any writer has put in one index.
+	maxChildren = 1024
 )
 
 // A Ref is all that it takes to read a file, or the part below one block.
@@ -33,9 +41,18 @@ type Ref struct {
 	Digest secret.Digest // of a leaf's bytes, if it is known
 }
 
-// A Getter returns the block with a hash, already checked against it. The
-// block is not modified. It holds about size bytes of the file: none, if it is an index.
-type Getter func(ctx context.Context, hash format.Hash, size int) ([]byte, error)
+// A Source has the blocks of a file. What it returns is checked against the hash, and is not modified.
+type Source interface {
+	// Block returns one that holds about size bytes of the file: none, if it is an index.
+	Block(ctx context.Context, hash format.Hash, size int) ([]byte, error)
+	// Segments returns a run of a block's segments, or ErrNoSuchRun.
+	Segments(ctx context.Context, hash format.Hash, run format.SegmentRun) ([]byte, error)
+	// Table returns a block's table of segments, or ErrNoSuchRun.
+	Table(ctx context.Context, hash format.Hash) (format.SegmentTable, error)
+}
+
+// ErrNoSuchRun is the fault of a file's writer, and not of the servers.
+var ErrNoSuchRun = garbled("a block that lacks the segments which its index names")
 
 // A Putter stores a block, and returns once it is safe.
 type Putter func(ctx context.Context, hash format.Hash, block []byte) error
@@ -75,56 +92,4 @@ func (r *Ref) DecryptLeaf(room, block []byte) ([]byte, error) {
 		return nil, garbled("a block of the file")
 	}
 	return plain, nil
-}
-
-// indexSecret is the layout of what an index hides.
-func indexSecret(children []Ref) codec.Func {
-	return func(c *codec.Coder) {
-		for i := range children {
-			c.Fixed(children[i].Key[:])
-			c.Fixed(children[i].Digest[:])
-			codec.Uint(c, &children[i].Size)
-		}
-	}
-}
-
-func encryptIndex(children []Ref) (Ref, []byte) {
-	ref := Ref{Levels: children[0].Levels + 1}
-	var index format.Index
-	for _, child := range children {
-		ref.Size += child.Size
-		index.Children = append(index.Children, child.Root)
-	}
-	ref.Key = secret.NewBlockKey()
-	index.Secret = ref.Key.Encrypt(codec.Encode(indexSecret(children)))
-	block := codec.Encode(&index)
-	ref.Root = format.BlockHash(block)
-	return ref, block
-}
-
-// decryptIndex returns the children of r. They are not empty and add up to r's
-// size, so no index can make a reader do more work than the bytes it asks for.
-func (r *Ref) decryptIndex(block []byte) ([]Ref, error) {
-	var index format.Index
-	if codec.Decode(block, &index) != nil {
-		return nil, garbled("an index of the file")
-	}
-	children := make([]Ref, len(index.Children))
-	plain, err := r.Key.Decrypt(index.Secret)
-	if err != nil || codec.Decode(plain, indexSecret(children)) != nil {
-		return nil, garbled("an index of the file")
-	}
-	left := r.Size
-	for i := range children {
-		child := &children[i]
-		child.Levels, child.Root = r.Levels-1, index.Children[i]
-		if child.check() != nil || child.Size > left {
-			return nil, garbled("a size in an index of the file")
-		}
-		left -= child.Size
-	}
-	if left > 0 {
-		return nil, garbled("a short index of the file")
-	}
-	return children, nil
 }

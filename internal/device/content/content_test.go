@@ -19,6 +19,8 @@ type store struct {
 	sync.Mutex
 	blocks  map[format.Hash][]byte
 	fetched int
+	// The bytes that have gone each way.
+	sent, received int
 }
 
 func newStore() *store { return &store{blocks: map[format.Hash][]byte{}} }
@@ -27,18 +29,53 @@ func (s *store) put(_ context.Context, h format.Hash, block []byte) error {
 	s.Lock()
 	defer s.Unlock()
 	s.blocks[h] = block
+	s.received += len(block)
 	return nil
 }
 
 var errGone = errors.New("no such block")
 
-func (s *store) get(_ context.Context, h format.Hash, _ int) ([]byte, error) {
+func (s *store) Block(_ context.Context, h format.Hash, _ int) ([]byte, error) {
 	s.Lock()
 	defer s.Unlock()
 	if s.fetched++; s.blocks[h] == nil {
 		return nil, errGone
 	}
+	s.sent += len(s.blocks[h])
 	return s.blocks[h], nil
+}
+
+func (s *store) excerpt(h format.Hash, run format.SegmentRun) (format.Excerpt, error) {
+	s.Lock()
+	defer s.Unlock()
+	if s.fetched++; s.blocks[h] == nil {
+		return format.Excerpt{}, errGone
+	}
+	excerpt, ok := format.ExcerptOf(s.blocks[h], h, run)
+	if !ok {
+		return excerpt, ErrNoSuchRun
+	}
+	s.sent += len(excerpt.Table) + len(excerpt.Data)
+	return excerpt, nil
+}
+
+func (s *store) Segments(_ context.Context, h format.Hash, run format.SegmentRun) ([]byte, error) {
+	excerpt, err := s.excerpt(h, run)
+	return excerpt.Data, err
+}
+
+func (s *store) Table(_ context.Context, h format.Hash) (format.SegmentTable, error) {
+	excerpt, err := s.excerpt(h, format.SegmentRun{})
+	return excerpt.Table, err
+}
+
+// indexOf makes an index of plain children.
+func indexOf(children []Ref) (Ref, []byte) {
+	parts := make([]part, len(children))
+	for i := range children {
+		parts[i].Ref = children[i]
+	}
+	return encryptIndex(parts)
 }
 
 func (s *store) keep(ref Ref, block []byte) Ref {
@@ -54,7 +91,10 @@ func generation(n byte) *secret.KeySet {
 func (b Base) get(context.Context) (Base, error) { return b, nil }
 
 // fresh is for a file that replaces none.
-var fresh = Base{Keys: generation(1)}
+var fresh = Base{Keys: generation(1), Segments: true}
+
+// beforeSegments is fresh on a cluster that has not been upgraded.
+var beforeSegments = Base{Keys: fresh.Keys}
 
 func noise(size int) []byte {
 	data := make([]byte, size)
@@ -77,15 +117,15 @@ func (s *store) write(t testing.TB, base Base, fanout int, data []byte) Ref {
 
 func TestRoundTrip(t *testing.T) {
 	dice := seeded.Rand(t)
-	all, tallest := noise(13<<20), uint8(0)
+	all, tallest := noise(21<<20), uint8(0)
 	for _, size := range []int{0, 1, Small, Small + 1, minLeaf, minLeaf + 1, 2 << 20, 4 << 20, 6 << 20, 9 << 20, len(all)} {
-		for _, fanout := range []int{2, 3, fanout} {
+		for fanout, base := range map[int]Base{2: fresh, 3: beforeSegments, fanout: fresh} {
 			s, data := newStore(), all[:size]
-			ref := s.write(t, fresh, fanout, data)
+			ref := s.write(t, base, fanout, data)
 			tallest = max(tallest, ref.Levels)
-			r := NewReader(ref, s.get)
+			r := NewReader(ref, s)
 			var out bytes.Buffer
-			if _, err := Copy(t.Context(), &out, ref, s.get); err != nil || !bytes.Equal(out.Bytes(), data) {
+			if _, err := Copy(t.Context(), &out, ref, 0, s); err != nil || !bytes.Equal(out.Bytes(), data) {
 				t.Fatalf("size %d, fanout %d: got %d bytes, %v", size, fanout, out.Len(), err)
 			}
 			var readers sync.WaitGroup
@@ -109,7 +149,7 @@ func TestRoundTrip(t *testing.T) {
 
 func TestARangeFetchesOnlyItsBlocks(t *testing.T) {
 	s := newStore()
-	r := NewReader(s.write(t, fresh, fanout, noise(24<<20)), s.get)
+	r := NewReader(s.write(t, fresh, fanout, noise(24<<20)), s)
 	for _, off := range []uint64{11 << 20, 11<<20 + 1} {
 		if _, err := r.ReadAt(t.Context(), make([]byte, 1), off); err != nil || s.fetched != 2 {
 			t.Errorf("fetched %d blocks, %v", s.fetched, err)
@@ -122,7 +162,7 @@ func TestAStreamIsReadAheadAndFetchedOnce(t *testing.T) {
 	recent.leaves, recent.bytes = nil, 0 // Earlier tests' streams would take their share.
 	recent.mu.Unlock()
 	s, p := newStore(), make([]byte, 128<<10)
-	r := NewReader(s.write(t, fresh, fanout, noise(48<<20)), s.get)
+	r := NewReader(s.write(t, fresh, fanout, noise(48<<20)), s)
 	for off := uint64(0); off < 48<<20; off += uint64(len(p)) {
 		if _, err := r.ReadAt(t.Context(), p, off); err != nil {
 			t.Fatal(err)
@@ -153,14 +193,14 @@ func TestFailuresAreReported(t *testing.T) {
 	}
 
 	s := newStore()
-	r := NewReader(s.write(t, fresh, fanout, data), s.get)
+	r := NewReader(s.write(t, fresh, fanout, data), s)
 	leaf, _ := r.locate(t.Context(), 3<<20)
 	block := s.blocks[leaf.Root]
 	delete(s.blocks, leaf.Root)
 	if n, err := r.ReadAt(t.Context(), data, 0); err != errGone || uint64(n) != leaf.start {
 		t.Errorf("read %d bytes of %d, %v", n, leaf.start, err)
 	}
-	if n, err := Copy(t.Context(), io.Discard, r.root, s.get); err != errGone || uint64(n) != leaf.start {
+	if n, err := Copy(t.Context(), io.Discard, r.root, 0, s); err != errGone || uint64(n) != leaf.start {
 		t.Errorf("copied %d bytes of %d, %v", n, leaf.start, err)
 	}
 	s.keep(leaf.Ref, block)
@@ -173,7 +213,7 @@ func TestAHostileWriterGetsOnlyErrors(t *testing.T) {
 	s := newStore()
 	leaf := s.keep(encryptInPlace([]byte("abc")))
 	with := func(r Ref, edit func(*Ref)) Ref { edit(&r); return r }
-	index := func(children ...Ref) Ref { return s.keep(encryptIndex(children)) }
+	index := func(children ...Ref) Ref { return s.keep(indexOf(children)) }
 	sized := func(r Ref, n uint64) Ref { return with(r, func(r *Ref) { r.Size = n }) }
 	tower := leaf
 	for range maxLevels {
@@ -193,12 +233,12 @@ func TestAHostileWriterGetsOnlyErrors(t *testing.T) {
 		"long index":        sized(index(leaf, leaf), 5),
 		"empty child":       index(leaf, sized(leaf, 0)),
 	} {
-		if _, err := Copy(t.Context(), io.Discard, ref, s.get); !errors.Is(err, secret.ErrGarbled) {
+		if _, err := Copy(t.Context(), io.Discard, ref, 0, s); !errors.Is(err, secret.ErrGarbled) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 	huge := sized(index(leaf), 1<<63-1)
-	wraps, block := encryptIndex([]Ref{huge, huge, sized(huge, 5)})
+	wraps, block := indexOf([]Ref{huge, huge, sized(huge, 5)})
 	if _, err := wraps.decryptIndex(block); err == nil {
 		t.Error("sizes that wrap around were accepted")
 	}
@@ -217,6 +257,6 @@ func BenchmarkCopy(b *testing.B) {
 	ref := s.write(b, fresh, fanout, noise(256<<20))
 	b.SetBytes(int64(ref.Size))
 	for b.Loop() {
-		Copy(b.Context(), io.Discard, ref, s.get)
+		Copy(b.Context(), io.Discard, ref, 0, s)
 	}
 }

@@ -10,8 +10,14 @@ import (
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
-// readStep is how much a cutter reads at a time. What it has read beyond a cut, it must copy.
-const readStep = 128 << 10
+const (
+	// readStep is how much a cutter reads at a time. What it has read beyond a cut, it must copy.
+	readStep = 128 << 10
+	// maxCut leaves room in a block for the table and the tags of its segments.
+	maxCut = maxLeaf - segmentSize
+	// leavesLent is how many of one file's leaves can be encrypted at once.
+	leavesLent = 6
+)
 
 type leafBuffer [maxLeaf + readStep]byte
 
@@ -20,25 +26,27 @@ var leafBuffers = sync.Pool{New: func() any { return new(leafBuffer) }}
 // A cutter divides a stream into leaves. That is the one step of a save that cannot run in
 // parallel, so it reads straight into each leaf's buffer, and leaves all copying to others.
 type cutter struct {
-	reader  io.Reader
-	chunker *chunker.BaseChunker
-	rest    []byte // read, but beyond the last cut
-	ended   bool
-	lent    chan struct{} // has a token for each buffer that is in use
+	stream    *stream
+	endAtHole bool
+	chunker   *chunker.BaseChunker
+	rest      []byte // read, but beyond the last cut
+	ended     bool
+	lent      chan struct{} // has a token for each buffer that is in use
 }
 
-// A cutLeaf is in a borrowed buffer until it is taken.
+// A cutLeaf is in a borrowed buffer until it is released.
 type cutLeaf struct {
 	buffer *leafBuffer
 	size   int
 	lent   <-chan struct{}
 }
 
-func newCutter(keys *secret.KeySet, r io.Reader) *cutter {
+func newCutter(keys *secret.KeySet, s *stream, endAtHole bool) *cutter {
 	return &cutter{
-		reader:  r,
-		chunker: chunker.NewBase(keys.Polynomial(), chunker.WithBaseBoundaries(minLeaf, maxLeaf), chunker.WithBaseAverageBits(averageBits)),
-		lent:    make(chan struct{}, 2),
+		stream:    s,
+		endAtHole: endAtHole,
+		chunker:   chunker.NewBase(keys.Polynomial(), chunker.WithBaseBoundaries(minLeaf, maxCut), chunker.WithBaseAverageBits(averageBits)),
+		lent:      make(chan struct{}, leavesLent),
 	}
 }
 
@@ -61,10 +69,10 @@ func (c *cutter) next(ctx context.Context) (cutLeaf, error) {
 			return leaf, nil
 		}
 		leaf.size = filled
-		if c.ended {
+		if c.ended = c.ended || c.endAtHole && c.stream.holeAhead() >= minHole; c.ended {
 			return leaf, nil
 		}
-		n, err := c.reader.Read(leaf.buffer[filled : filled+readStep])
+		n, err := c.stream.Read(leaf.buffer[filled : filled+readStep])
 		if err != nil && err != io.EOF {
 			return cutLeaf{}, err
 		}
@@ -73,11 +81,7 @@ func (c *cutter) next(ctx context.Context) (cutLeaf, error) {
 	}
 }
 
-// take returns the leaf's bytes, with room to encrypt them in place, and gives its buffer back.
-func (l cutLeaf) take() []byte {
-	defer l.release()
-	return append(make([]byte, 0, l.size+secret.BlockOverhead), l.buffer[:l.size]...)
-}
+func (l cutLeaf) bytes() []byte { return l.buffer[:l.size] }
 
 func (l cutLeaf) release() {
 	leafBuffers.Put(l.buffer)

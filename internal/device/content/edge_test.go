@@ -24,12 +24,12 @@ func (s *store) zeros(sizes ...int) Ref {
 		}
 		leaves = append(leaves, bySize[size])
 	}
-	return s.keep(encryptIndex(leaves))
+	return s.keep(indexOf(leaves))
 }
 
 // withLostIndex returns a file of 6 MiB, of which only the first third can be found.
 func (s *store) withLostIndex() Ref {
-	return s.keep(encryptIndex([]Ref{s.zeros(2 << 20), {Size: 4 << 20, Levels: 2}}))
+	return s.keep(indexOf([]Ref{s.zeros(2 << 20), {Size: 4 << 20, Levels: 2}}))
 }
 
 func TestSeal(t *testing.T) {
@@ -53,8 +53,8 @@ func TestImpossibleFilesAreGarbled(t *testing.T) {
 	_, errs["a leaf that claims two levels"] = leaf.DecryptLeaf(nil, block)
 	_, errs["an empty leaf that does not decrypt"] = (&Ref{Levels: 1}).DecryptLeaf(nil, block)
 	_, errs["an empty index that does not decrypt"] = (&Ref{Levels: 2}).decryptIndex(codec.Encode(new(format.Index)))
-	_, errs["a size beyond int64"] = NewReader(Ref{Size: 1 << 63, Levels: 2}, s.get).ReadAt(t.Context(), make([]byte, 1), 0)
-	_, _, errs["an edit of a file with no blocks"] = NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(Ref{Size: 5}, s.get),
+	_, errs["a size beyond int64"] = NewReader(Ref{Size: 1 << 63, Levels: 2}, s).ReadAt(t.Context(), make([]byte, 1), 0)
+	_, _, errs["an edit of a file with no blocks"] = NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(Ref{Size: 5}, s),
 		Edit{Size: 2 * maxLeaf, Kept: 5, Bytes: bytes.NewReader(make([]byte, 2*maxLeaf))})
 	for name, err := range errs {
 		if !errors.Is(err, secret.ErrGarbled) {
@@ -69,11 +69,11 @@ func TestOnlyALongStreamIsReadAhead(t *testing.T) {
 		r := &Reader{next: 1 << 30}
 		for i, want := range []uint64{0, 0, minLeaf} {
 			off := 1<<30 + uint64(i)*step
-			if ahead := r.readAheadFor(off, off+step); ahead != want {
+			if ahead := r.demandFor(off, off+step).ahead; ahead != want {
 				t.Errorf("read %d of a stream goes %d bytes ahead", i, ahead)
 			}
 		}
-		if ahead := r.readAheadFor(jump, jump+1); ahead != 0 {
+		if ahead := r.demandFor(jump, jump+1).ahead; ahead != 0 {
 			t.Errorf("a jump to %d goes %d bytes ahead", jump, ahead)
 		}
 	}
@@ -86,8 +86,8 @@ func TestAReaderHoldsFewLeaves(t *testing.T) {
 		defer r.mu.Unlock()
 		return len(r.pieces)
 	}
-	tiny := NewReader(s.zeros(slices.Repeat([]int{1}, 4*maxPieces)...), s.get)
-	tiny.each(t.Context(), 0, tiny.root.Size, 0, func([]byte) error { return errGone })
+	tiny := NewReader(s.zeros(slices.Repeat([]int{1}, 4*maxPieces)...), s)
+	tiny.each(t.Context(), 0, tiny.root.Size, demand{}, func([]byte, uint64) error { return errGone })
 	if held(tiny) > maxPieces/2 {
 		t.Errorf("one call asked for %d leaves at once", held(tiny))
 	}
@@ -95,7 +95,7 @@ func TestAReaderHoldsFewLeaves(t *testing.T) {
 	if held(tiny) > maxPieces {
 		t.Errorf("it holds %d tiny leaves", held(tiny))
 	}
-	long := NewReader(s.zeros(slices.Repeat([]int{1 << 20}, 64)...), s.get)
+	long := NewReader(s.zeros(slices.Repeat([]int{1 << 20}, 64)...), s)
 	long.ReadAt(t.Context(), make([]byte, 1), 63<<20)
 	long.ReadAt(t.Context(), make([]byte, 1), 0)
 	if held(long) != 1 {
@@ -105,10 +105,10 @@ func TestAReaderHoldsFewLeaves(t *testing.T) {
 
 func TestALostBlockCostsOnlyItsOwnPart(t *testing.T) {
 	s := newStore()
-	if n, err := Copy(t.Context(), io.Discard, s.withLostIndex(), s.get); n != 2<<20 || err != errGone {
+	if n, err := Copy(t.Context(), io.Discard, s.withLostIndex(), 0, s); n != 2<<20 || err != errGone {
 		t.Errorf("before a lost index it copied %d bytes, %v", n, err)
 	}
-	r := NewReader(s.keep(encryptIndex([]Ref{s.keep(encryptInPlace([]byte("a"))), {Size: 1, Levels: 1}})), s.get)
+	r := NewReader(s.keep(indexOf([]Ref{s.keep(encryptInPlace([]byte("a"))), {Size: 1, Levels: 1}})), s)
 	s.fetched = 0
 	for _, off := range []uint64{0, 1, 0} {
 		r.ReadAt(t.Context(), make([]byte, 1), off)
@@ -118,17 +118,26 @@ func TestALostBlockCostsOnlyItsOwnPart(t *testing.T) {
 	}
 }
 
+type blockFunc struct {
+	Source
+	block func(context.Context) ([]byte, error)
+}
+
+func (f blockFunc) Block(ctx context.Context, _ format.Hash, _ int) ([]byte, error) {
+	return f.block(ctx)
+}
+
 func TestAFetchThatTakesTooLongStartsAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ref, block, _ := EncryptLeaf([]byte("abc"))
 		calls := 0
-		n, err := Copy(t.Context(), io.Discard, ref, func(ctx context.Context, _ format.Hash, _ int) ([]byte, error) {
+		n, err := Copy(t.Context(), io.Discard, ref, 0, blockFunc{block: func(ctx context.Context) ([]byte, error) {
 			calls++
 			if calls == 1 {
 				<-ctx.Done()
 			}
 			return block, ctx.Err()
-		})
+		}})
 		if n != 3 || err != nil {
 			t.Errorf("it copied %d bytes, %v", n, err)
 		}
@@ -151,20 +160,20 @@ func TestEveryBlockThatCannotBeStoredFailsTheWrite(t *testing.T) {
 	for _, width := range []int{2, fanout} {
 		w := failFirst(isIndex)
 		w.fanout = width
-		if _, _, err := w.Write(t.Context(), fresh.get, bytes.NewReader(make([]byte, 4*minLeaf))); err != errGone {
+		if _, _, err := w.Write(t.Context(), fresh.get, bytes.NewReader(noise(6*minLeaf))); err != errGone {
 			t.Errorf("an index of up to %d children: %v", width, err)
 		}
 	}
 	w := failFirst(func(block []byte) bool { return !isIndex(block) })
-	if _, _, err := w.Rewrite(t.Context(), fresh.get, NewReader(Ref{}, nil), Edit{Size: 2 * maxLeaf}); err != errGone {
+	if _, _, err := w.Rewrite(t.Context(), beforeSegments.get, NewReader(Ref{}, nil), Edit{Size: 2 * maxLeaf}); err != errGone {
 		t.Errorf("a hole: %v", err)
 	}
 }
 
-func TestRewritingAFileWithALostIndexFails(t *testing.T) {
+func TestAnEditBelowALostIndexFails(t *testing.T) {
 	s := newStore()
-	old := NewReader(s.withLostIndex(), s.get)
-	if _, _, err := NewWriter(s.put).Rewrite(t.Context(), fresh.get, old, Edit{Size: 6 << 20, Kept: 6 << 20}); err != errGone {
+	old := NewReader(s.withLostIndex(), s)
+	if _, _, err := NewWriter(s.put).Rewrite(t.Context(), fresh.get, old, Edit{Size: 6 << 20, Kept: 6 << 20, Written: []Extent{{5 << 20, 5<<20 + 1}}}); err != errGone {
 		t.Error(err)
 	}
 }
@@ -180,7 +189,7 @@ func TestOnlyAShortLastLeafIsCutAgainByAnAppend(t *testing.T) {
 	for name, c := range map[string]struct {
 		leaves   []int
 		appended int64
-		wantRead int
+		wantCut  int
 	}{
 		"a short last leaf":  {[]int{maxLeaf, 10}, 1, 11},
 		"a long last leaf":   {[]int{maxLeaf, minLeaf}, 1, 1},
@@ -190,10 +199,10 @@ func TestOnlyAShortLastLeafIsCutAgainByAnAppend(t *testing.T) {
 		s := newStore()
 		old := s.zeros(c.leaves...)
 		size := int64(old.Size) + c.appended
-		source := &countedReader{ReaderAt: bytes.NewReader(make([]byte, size))}
-		_, _, err := NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(old, s.get), Edit{Size: size, Kept: int64(old.Size), Bytes: source})
-		if err != nil || source.bytes != c.wantRead {
-			t.Errorf("%s: it read %d bytes, %v", name, source.bytes, err)
+		edit := Edit{Size: size, Kept: int64(old.Size), Written: []Extent{{int64(old.Size), size}}[:c.appended], Bytes: bytes.NewReader(make([]byte, size))}
+		steps, err := planEdit(t.Context(), NewReader(old, s), &edit, true)
+		if err != nil || freshBytes(steps) != uint64(c.wantCut) {
+			t.Errorf("%s: it cut %d bytes, %v", name, freshBytes(steps), err)
 		}
 	}
 }

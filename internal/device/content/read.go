@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
@@ -16,43 +18,39 @@ const (
 	maxReadAhead = 24 << 20 // bytes fetched beyond what was asked for
 	maxPieces    = 64       // leaves that a Reader holds or is fetching
 	nearby       = 2 << 20  // a kernel's reads of one stream arrive this much out of order
+	// Reads that follow on each other for this many bytes fetch whole leaves. So does
+	// the busyMisses-th fetch from one leaf among the last recalledMisses: more round trips would cost more than the rest of it.
+	leastStream                = 128 << 10
+	busyMisses, recalledMisses = 4, 64
 	// A fetch may serve several calls, so it cannot end with the one that
 	// started it. It ends after fetchLimit, and whoever still waits starts anew.
 	fetchLimit = 30 * time.Second
 )
 
-// A Reader reads one file. It fetches only the blocks that are asked for until
+// A Reader reads one file. It fetches only the segments that are asked for until
 // the reads look like a stream, and then runs ahead of them. It is safe for
 // concurrent use.
 type Reader struct {
 	root Ref
-	get  Getter
+	from Source
 	once bool // each piece has one user, who gives its memory back
 	// The index last used at each level.
 	indexes [maxLevels + 1]atomic.Pointer[index]
 
 	mu           sync.Mutex
-	pieces       []*piece // oldest first
-	next, streak uint64   // where the stream has got to, and how long it is
+	pieces       []*piece      // oldest first
+	next, streak uint64        // where the stream has got to, and how long it is
+	misses       []format.Hash // the leaves of which only some was fetched, oldest first
 }
-
-// placedRef is a block and where its bytes start in the file.
-type placedRef struct {
-	Ref
-	start uint64
-}
-
-func (s *placedRef) end() uint64           { return s.start + s.Size }
-func (s *placedRef) holds(off uint64) bool { return s.start <= off && off < s.end() }
 
 type index struct {
-	placedRef
-	children []placedRef
+	placed
+	children []placed
 }
 
-// A piece is a leaf that is being fetched, or has been.
+// A piece is a leaf, or some of one, that is being fetched or has been. That of a hole has nothing to wait for.
 type piece struct {
-	placedRef
+	placed
 	done    chan struct{}
 	plain   []byte
 	buffers *bufpool.Buffers
@@ -60,8 +58,14 @@ type piece struct {
 	expired bool
 }
 
+// A demand says how much is fetched beyond the bytes that a call asks for.
+type demand struct {
+	wholeLeaves bool
+	ahead       uint64
+}
+
 // NewReader returns a reader of the file at root.
-func NewReader(root Ref, get Getter) *Reader { return &Reader{root: root, get: get} }
+func NewReader(root Ref, from Source) *Reader { return &Reader{root: root, from: from} }
 
 // ReadAt is like io.ReaderAt's.
 func (r *Reader) ReadAt(ctx context.Context, p []byte, off uint64) (n int, err error) {
@@ -70,10 +74,7 @@ func (r *Reader) ReadAt(ctx context.Context, p []byte, off uint64) (n int, err e
 	}
 	if off < r.root.Size {
 		end := min(off+uint64(len(p)), r.root.Size)
-		err = r.each(ctx, off, end, r.readAheadFor(off, end), func(part []byte) error {
-			n += copy(p[n:], part)
-			return nil
-		})
+		n, err = r.read(ctx, p[:end-off], off, r.demandFor(off, end))
 	}
 	if err == nil && n < len(p) {
 		err = io.EOF
@@ -81,44 +82,65 @@ func (r *Reader) ReadAt(ctx context.Context, p []byte, off uint64) (n int, err e
 	return n, err
 }
 
-// Copy writes the whole file at root to w.
-func Copy(ctx context.Context, w io.Writer, root Ref, get Getter) (n int64, err error) {
+// read fills p, which lies within the file.
+func (r *Reader) read(ctx context.Context, p []byte, off uint64, d demand) (n int, err error) {
+	err = r.each(ctx, off, off+uint64(len(p)), d, func(data []byte, zeros uint64) error {
+		n += copy(p[n:], data)
+		clear(p[n:][:zeros])
+		n += int(zeros)
+		return nil
+	})
+	return n, err
+}
+
+// Copy writes the file at root to w, which may be a SparseWriter, from an offset on.
+func Copy(ctx context.Context, w io.Writer, root Ref, off uint64, from Source) (n int64, err error) {
 	if err := root.check(); err != nil {
 		return 0, err
 	}
-	r := &Reader{root: root, get: get, once: true}
-	err = r.each(ctx, 0, r.root.Size, 0, func(part []byte) error {
-		written, err := w.Write(part)
+	r := &Reader{root: root, from: from, once: true}
+	err = r.each(ctx, off, root.Size, demand{wholeLeaves: true}, func(data []byte, zeros uint64) error {
+		if zeros > 0 {
+			written, err := writeZeros(ctx, w, zeros)
+			n += written
+			return err
+		}
+		written, err := w.Write(data)
 		n += int64(written)
 		return err
 	})
 	return n, err
 }
 
-// readAheadFor returns how far to read ahead: as far as the stream has come.
-func (r *Reader) readAheadFor(off, end uint64) uint64 {
+// demandFor notes a read. A stream is read as far ahead as it has come.
+func (r *Reader) demandFor(off, end uint64) (d demand) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	followsOn := off == r.next
 	if off > r.next+nearby || off+nearby < r.next {
 		r.next, r.streak = end, 0
 	}
-	ahead := r.streak
+	if r.streak >= minLeaf {
+		d.ahead = min(r.streak, recent.share())
+	}
 	if end > r.next {
 		r.next, r.streak = end, r.streak+end-max(off, r.next)
 	}
-	if ahead < minLeaf {
-		return 0
-	}
-	return min(ahead, recent.share())
+	d.wholeLeaves = d.ahead > 0 || followsOn && r.streak >= leastStream
+	return d
 }
 
-// each calls use with the bytes from off to end, in order.
-func (r *Reader) each(ctx context.Context, off, end, ahead uint64, use func([]byte) error) error {
+// each calls use with the bytes from off to end, in order: with some data, or with the length of a hole.
+func (r *Reader) each(ctx context.Context, off, end uint64, d demand, use func(data []byte, zeros uint64) error) error {
+	wanted := end
+	if d.wholeLeaves {
+		wanted = r.root.Size
+	}
 	var queue []*piece
 	for asked := off; off < end; queue = queue[1:] {
-		horizon := min(end+ahead, off+maxReadAhead, r.root.Size)
+		horizon := min(end+d.ahead, off+maxReadAhead, r.root.Size)
 		for asked < horizon && len(queue) < maxPieces/2 {
-			p, err := r.piece(ctx, asked, off)
+			p, err := r.piece(ctx, asked, wanted, off)
 			if err != nil && len(queue) == 0 {
 				return err
 			} else if err != nil {
@@ -126,42 +148,50 @@ func (r *Reader) each(ctx context.Context, off, end, ahead uint64, use func([]by
 			}
 			queue, asked = append(queue, p), p.end()
 		}
-		p := queue[0]
+		p, stop := queue[0], min(end, queue[0].end())
 		queue[0] = nil
-		plain, err := r.await(ctx, p)
-		if err == nil {
-			err = use(plain[off-p.start : min(end, p.end())-p.start])
+		var err error
+		if p.form == hole {
+			err = use(nil, stop-off)
+		} else if p, err = r.await(ctx, p); err == nil {
+			err = use(p.plain[off-p.start:stop-p.start], 0)
+			p.buffers.Release()
 		}
 		if err != nil {
 			return err
 		}
-		p.buffers.Release()
-		off = p.end()
+		off = stop
 	}
 	return nil
 }
 
-func (r *Reader) await(ctx context.Context, p *piece) (plain []byte, err error) {
-	for err == nil {
+// await returns p once it has its bytes, or another piece that has at least the same.
+func (r *Reader) await(ctx context.Context, p *piece) (*piece, error) {
+	for {
 		select {
 		case <-p.done:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 		if !p.expired {
-			return p.plain, p.err
+			return p, p.err
 		}
-		p, err = r.piece(ctx, p.start, p.start)
+		r.mu.Lock()
+		if i := slices.IndexFunc(r.pieces, func(other *piece) bool { return other.placed == p.placed }); i >= 0 {
+			p = r.pieces[i]
+		} else {
+			p = r.begin(ctx, p.placed)
+		}
+		r.mu.Unlock()
 	}
-	return nil, err
 }
 
-// piece returns the leaf that holds off, and starts to fetch it if need be. It
-// lets go of those far from reading, the place that the caller is at.
-func (r *Reader) piece(ctx context.Context, off, reading uint64) (*piece, error) {
+// piece returns one that holds off, and starts to fetch it if need be, but not far beyond wanted.
+// It lets go of those far from reading, the place that the caller is at.
+func (r *Reader) piece(ctx context.Context, off, wanted, reading uint64) (*piece, error) {
 	leaf, err := r.locate(ctx, off)
-	if err != nil {
-		return nil, err
+	if err != nil || leaf.form == hole {
+		return &piece{placed: leaf}, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -171,16 +201,40 @@ func (r *Reader) piece(ctx context.Context, off, reading uint64) (*piece, error)
 	r.pieces = slices.DeleteFunc(r.pieces, func(p *piece) bool {
 		return p.end()+nearby < reading || p.start > reading+maxReadAhead
 	})
+	start, end := leaf.cutAtOrBelow(off), leaf.cutAtOrAbove(wanted)
+	if end-start <= leaf.Size/2 && !r.isBusy(leaf.Root) {
+		leaf = leaf.between(start, end)
+	}
+	return r.begin(ctx, leaf), nil
+}
+
+// isBusy notes that some of a leaf is wanted, and reports whether that keeps happening. r.mu is held.
+func (r *Reader) isBusy(leaf format.Hash) bool {
+	if len(r.misses) == recalledMisses {
+		r.misses = slices.Delete(r.misses, 0, 1)
+	}
+	r.misses = append(r.misses, leaf)
+	count := 0
+	for _, missed := range r.misses {
+		if missed == leaf {
+			count++
+		}
+	}
+	return count >= busyMisses
+}
+
+// begin starts to fetch a piece. r.mu is held.
+func (r *Reader) begin(ctx context.Context, what placed) *piece {
 	if len(r.pieces) == maxPieces {
 		r.pieces = slices.Delete(r.pieces, 0, 1)
 	}
-	p := &piece{placedRef: leaf, done: make(chan struct{})}
+	p := &piece{placed: what, done: make(chan struct{})}
 	if r.once {
 		p.buffers = new(bufpool.Buffers)
 	}
 	r.pieces = append(r.pieces, p)
 	go r.fetch(context.WithoutCancel(ctx), p)
-	return p, nil
+	return p
 }
 
 func (r *Reader) fetch(ctx context.Context, p *piece) {
@@ -190,9 +244,9 @@ func (r *Reader) fetch(ctx context.Context, p *piece) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	block, err := r.get(ctx, p.Root, int(p.Size))
+	sealed, err := p.part.fetch(ctx, r.from)
 	if err == nil {
-		p.plain, err = p.DecryptLeaf(p.buffers.Get(len(block)), block)
+		p.plain, err = p.open(p.buffers.Get(len(sealed)), sealed)
 	}
 	if err != nil {
 		p.err = err
@@ -201,39 +255,20 @@ func (r *Reader) fetch(ctx context.Context, p *piece) {
 	}
 }
 
-// locate walks down to the leaf that holds off.
-func (r *Reader) locate(ctx context.Context, off uint64) (placedRef, error) {
-	at := placedRef{Ref: r.root}
+// locate walks down to the part that holds off.
+func (r *Reader) locate(ctx context.Context, off uint64) (placed, error) {
+	at := placed{part: part{Ref: r.root}}
 	for at.Levels > 1 {
 		x := r.indexes[at.Levels].Load()
 		if x == nil || !x.holds(off) {
-			var err error
-			if x, err = r.loadIndex(ctx, at); err != nil {
-				return placedRef{}, err
+			children, err := at.children(ctx, r.from)
+			if err != nil {
+				return placed{}, err
 			}
+			x = &index{at, children}
 			r.indexes[at.Levels].Store(x)
 		}
-		i, _ := slices.BinarySearchFunc(x.children, off, func(child placedRef, off uint64) int {
-			if child.end() <= off {
-				return -1
-			}
-			return 1
-		})
-		at = x.children[i]
+		at = x.children[sort.Search(len(x.children), func(i int) bool { return x.children[i].end() > off })]
 	}
 	return at, nil
-}
-
-func (r *Reader) loadIndex(ctx context.Context, at placedRef) (*index, error) {
-	block, err := r.get(ctx, at.Root, 0)
-	if err != nil {
-		return nil, err
-	}
-	children, err := at.decryptIndex(block)
-	x, start := &index{placedRef: at}, at.start
-	for _, child := range children {
-		x.children = append(x.children, placedRef{child, start})
-		start += child.Size
-	}
-	return x, err
 }

@@ -3,7 +3,6 @@ package content
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -18,12 +17,17 @@ const MinReused = 256 << 10
 // They allow for about 250 GB.
 const (
 	maxKnownLeaves = 1 << 18
-	maxOldIndexes  = 512
+	maxOldIndexes  = maxKnownLeaves / fanout
 )
 
 // A Base is what a large file is written with.
 type Base struct {
 	Keys *secret.KeySet
+	// Segments says that the servers know segmented leaves, and so that every reader knows all forms of parts.
+	Segments bool
+	// IsRekeyed says that the old version was saved under other keys. An edit of a short file then keeps
+	// nothing of it, so that whoever knew those keys cannot tell what is unchanged.
+	IsRekeyed bool
 	// Old reads the version that is being replaced. It may be nil.
 	Old *Reader
 	// Uploads may be nil.
@@ -57,41 +61,46 @@ type leafEncrypter struct {
 // A knownLeaf is locked while it is being made, so that equal leaves share one key.
 type knownLeaf struct {
 	sync.Mutex
-	Ref
+	part
 }
 
-func newLeafEncrypter(ctx context.Context, base BaseFunc) (*leafEncrypter, error) {
-	b, err := base(ctx)
-	if err != nil {
-		return nil, err
-	}
+func newLeafEncrypter(ctx context.Context, b Base) *leafEncrypter {
 	s := &leafEncrypter{Base: b, known: map[secret.Digest]*knownLeaf{}}
 	if b.Old != nil && b.Old.root.check() == nil {
 		s.addOldLeaves(ctx, b.Old)
 	}
-	return s, nil
+	return s
 }
 
 var errTooManyIndexes = errors.New("the file has too many indexes")
 
+// A boundedSource gives only so many blocks, to one caller.
+type boundedSource struct {
+	Source
+	left int
+}
+
+func (b *boundedSource) Block(ctx context.Context, h format.Hash, size int) ([]byte, error) {
+	if b.left == 0 {
+		return nil, errTooManyIndexes
+	}
+	b.left--
+	return b.Source.Block(ctx, h, size)
+}
+
 // addOldLeaves notes the leaves of the old version, as far as its indexes can be read.
 // A damaged file must not keep anyone from replacing it.
 func (s *leafEncrypter) addOldLeaves(ctx context.Context, old *Reader) {
-	fetched := 0
-	bounded := NewReader(old.root, func(ctx context.Context, h format.Hash, size int) ([]byte, error) {
-		if fetched == maxOldIndexes {
-			return nil, errTooManyIndexes
-		}
-		fetched++
-		return old.get(ctx, h, size)
-	})
+	bounded := NewReader(old.root, &boundedSource{old.from, maxOldIndexes})
 	var off uint64
 	for n := 0; n < maxKnownLeaves && off < old.root.Size; n++ {
 		leaf, err := bounded.locate(ctx, off)
 		if err != nil {
 			return
 		}
-		s.known[leaf.Digest] = &knownLeaf{Ref: leaf.Ref}
+		if leaf.form == plain || leaf.form == segmented {
+			s.known[leaf.Digest] = &knownLeaf{part: leaf.part}
+		}
 		off = leaf.end()
 	}
 }
@@ -111,7 +120,7 @@ func (s *leafEncrypter) lookUp(digest secret.Digest) *knownLeaf {
 
 // A sealedLeaf is one that is ready to be stored.
 type sealedLeaf struct {
-	Ref
+	part
 	block []byte
 	isNew bool // so its key is, and no server can have it
 }
@@ -126,89 +135,56 @@ func (s *leafEncrypter) store(ctx context.Context, put Putter, leaf sealedLeaf) 
 	return put(ctx, leaf.Root, leaf.block)
 }
 
-// encrypt encrypts plain in place.
-func (s *leafEncrypter) encrypt(plain []byte) sealedLeaf {
-	digest := s.Keys.Digest(plain)
+// formFor returns the form of a leaf that is to lie below an index.
+func (s *leafEncrypter) formFor(size int) form {
+	if s.Segments && size > segmentSize {
+		return segmented
+	}
+	return plain
+}
+
+// encrypt leaves text as it is.
+func (s *leafEncrypter) encrypt(text []byte, f form) sealedLeaf {
+	digest := s.Keys.Digest(text)
 	known := s.lookUp(digest)
 	known.Lock()
 	defer known.Unlock()
-	candidates := []Ref{known.Ref}
+	candidates := []part{known.part}
 	if s.Old != nil {
-		candidates = append(candidates, s.Old.root) // a file of one leaf has no index to hold a digest
+		candidates = append(candidates, part{Ref: s.Old.root}) // a file of one leaf has no index to hold a digest
 	}
 	if s.Uploads != nil {
-		candidates = append(candidates, s.Uploads.Find(digest))
+		candidates = append(candidates, part{Ref: s.Uploads.Find(digest), form: f})
 	}
 	for _, leaf := range candidates {
-		if s.IsPurged != nil && s.IsPurged(leaf.Root) {
+		if leaf.form != f || s.IsPurged != nil && s.IsPurged(leaf.Root) {
 			continue
 		}
-		if block, same := leaf.reproduce(plain); same {
+		if block, same := leaf.reproduce(text); same {
 			leaf.Digest = digest
-			return sealedLeaf{Ref: leaf, block: block}
+			return sealedLeaf{part: leaf, block: block}
 		}
 	}
-	leaf, block := encryptInPlace(plain)
+	leaf, block := sealLeaf(text, f, secret.NewBlockKey())
 	leaf.Digest = digest
-	known.Ref = leaf
+	known.part = leaf
 	if s.Uploads != nil {
-		s.Uploads.Add(leaf)
+		s.Uploads.Add(leaf.Ref)
 	}
-	return sealedLeaf{Ref: leaf, block: block, isNew: true}
+	return sealedLeaf{part: leaf, block: block, isNew: true}
 }
 
-// reproduce encrypts plain in place and returns the block, if r is a leaf that
-// holds just those bytes. Otherwise plain is left as it was.
+// reproduce returns p's block, if p is a whole leaf that holds just those bytes.
 //
 // A digest is only its writer's word, so this is what decides. Encrypting other
-// bytes under r's key repeats its nonce, but nothing of that is kept or sent.
-func (r *Ref) reproduce(plain []byte) (block []byte, same bool) {
-	if r.Levels != 1 || r.Size != uint64(len(plain)) {
+// bytes under p's key repeats its nonce, but nothing of that is kept or sent.
+func (p *part) reproduce(text []byte) (block []byte, same bool) {
+	if p.Levels != 1 || p.Size != uint64(len(text)) {
 		return nil, false
 	}
-	block = r.Key.Encrypt(plain)
-	if format.BlockHash(block) == r.Root {
-		return block, true
+	leaf, block := sealLeaf(text, p.form, p.Key)
+	if leaf.Root != p.Root {
+		return nil, false
 	}
-	r.Key.DecryptInto(plain, block) // it cannot fail: Seal has just made it
-	return nil, false
-}
-
-// Matches reports whether r holds the same bytes as the file at root. It fetches
-// indexes but no leaves, and says no if the file is damaged.
-func Matches(ctx context.Context, r io.Reader, root Ref, get Getter) (bool, error) {
-	if root.check() != nil {
-		return false, nil
-	}
-	file := NewReader(root, get)
-	buffer := make([]byte, min(root.Size, maxLeaf)+secret.BlockOverhead)
-	for off := uint64(0); off < root.Size; {
-		leaf, err := file.locate(ctx, off)
-		if err != nil {
-			return false, ctx.Err()
-		}
-		plain := buffer[:leaf.Size]
-		if _, err := io.ReadFull(strictReader{r}, plain); err == io.EOF || err == io.ErrUnexpectedEOF {
-			return false, nil
-		} else if err != nil {
-			return false, err
-		}
-		if _, same := leaf.reproduce(plain); !same {
-			return false, nil
-		}
-		off = leaf.end()
-	}
-	more, err := io.Copy(io.Discard, io.LimitReader(r, 1))
-	return more == 0 && err == nil, err
-}
-
-// A strictReader disguises its source's own io.ErrUnexpectedEOF, which would pass off a truncated stream as a short one.
-type strictReader struct{ io.Reader }
-
-func (s strictReader) Read(p []byte) (int, error) {
-	n, err := s.Reader.Read(p)
-	if err == io.ErrUnexpectedEOF {
-		err = errors.Join(err)
-	}
-	return n, err
+	return block, true
 }

@@ -14,7 +14,9 @@ import (
 )
 
 // replacing is the base for a new version of old.
-func (s *store) replacing(old Ref) Base { return Base{Keys: fresh.Keys, Old: NewReader(old, s.get)} }
+func (s *store) replacing(old Ref) Base {
+	return Base{Keys: fresh.Keys, Segments: true, Old: NewReader(old, s)}
+}
 
 // added returns how many new blocks a write makes. It must read back the same.
 func (s *store) added(t *testing.T, base Base, data []byte) int {
@@ -22,7 +24,7 @@ func (s *store) added(t *testing.T, base Base, data []byte) int {
 	before := len(s.blocks)
 	ref := s.write(t, base, fanout, data)
 	var got bytes.Buffer
-	if _, err := Copy(t.Context(), &got, ref, s.get); err != nil || !bytes.Equal(got.Bytes(), data) {
+	if _, err := Copy(t.Context(), &got, ref, 0, s); err != nil || !bytes.Equal(got.Bytes(), data) {
 		t.Fatalf("it reads back as %d other bytes, %v", got.Len(), err)
 	}
 	return len(s.blocks) - before
@@ -41,8 +43,11 @@ func TestAnInsertionChangesFewBlocks(t *testing.T) {
 }
 
 func TestEqualLeavesOfOneFileAreStoredOnce(t *testing.T) {
-	if added := newStore().added(t, fresh, make([]byte, 8*minLeaf)); added != 2 {
+	if added := newStore().added(t, beforeSegments, make([]byte, 8*minLeaf)); added != 2 {
 		t.Errorf("%d blocks", added)
+	}
+	if added := newStore().added(t, fresh, bytes.Repeat([]byte("no cut"), maxCut)); added != 2 {
+		t.Errorf("%d blocks of segments", added)
 	}
 }
 
@@ -66,7 +71,7 @@ func TestAFalseDigestPlantsNothing(t *testing.T) {
 	next := noise(MinReused)
 	planted := s.keep(encryptInPlace(make([]byte, len(next))))
 	planted.Digest = fresh.Keys.Digest(next)
-	s.added(t, s.replacing(s.keep(encryptIndex([]Ref{planted}))), next)
+	s.added(t, s.replacing(s.keep(indexOf([]Ref{planted}))), next)
 }
 
 // The old version's writer has the right bytes under a wrong size or height.
@@ -101,7 +106,7 @@ func TestLeavesFromOtherKeysAreNotReused(t *testing.T) {
 	s := newStore()
 	next := noise(MinReused)
 	guess := s.write(t, Base{Keys: generation(2)}, fanout, next)
-	if s.added(t, s.replacing(s.keep(encryptIndex([]Ref{guess}))), next) == 0 {
+	if s.added(t, s.replacing(s.keep(indexOf([]Ref{guess}))), next) == 0 {
 		t.Error("the guess was confirmed")
 	}
 }
@@ -111,16 +116,16 @@ func TestADamagedOrEndlessFileCanBeReplaced(t *testing.T) {
 	tower := func(width int) Ref {
 		ref := s.keep(encryptInPlace([]byte("x")))
 		for range 5 {
-			ref = s.keep(encryptIndex(slices.Repeat([]Ref{ref}, width)))
+			ref = s.keep(indexOf(slices.Repeat([]Ref{ref}, width)))
 		}
 		return ref
 	}
-	limits := map[string]int{"missing": 1, "narrow": maxOldIndexes, "wide": maxKnownLeaves/fanout + maxLevels}
+	limits := map[string]int{"missing": 1, "narrow": maxOldIndexes, "wide": maxKnownLeaves/maxChildren + maxLevels}
 	for name, old := range map[string]Ref{
 		"missing": {Size: 5, Levels: 2},
 		"tall":    {Size: 5, Levels: maxLevels + 1},
 		"narrow":  tower(16),
-		"wide":    tower(fanout),
+		"wide":    tower(maxChildren),
 	} {
 		s.fetched = 0
 		s.write(t, s.replacing(old), fanout, noise(MinReused))
@@ -144,7 +149,7 @@ func TestMatches(t *testing.T) {
 		s := newStore()
 		data := noise(size)
 		ref := s.write(t, fresh, fanout, data)
-		if same, err := Matches(t.Context(), bytes.NewReader(data), ref, s.get); !same || s.fetched > 1 {
+		if same, err := Matches(t.Context(), bytes.NewReader(data), ref, s); !same || s.fetched > 1 {
 			t.Errorf("%d bytes: %v, %v, after %d fetches", size, same, err, s.fetched)
 		}
 		others := [][]byte{append(slices.Clone(data), 0)}
@@ -152,24 +157,24 @@ func TestMatches(t *testing.T) {
 			others = append(others, nil, data[:size-1], append(slices.Clone(data[:size-1]), data[size-1]+1))
 		}
 		for _, other := range others {
-			if same, err := Matches(t.Context(), bytes.NewReader(other), ref, s.get); same || err != nil {
+			if same, err := Matches(t.Context(), bytes.NewReader(other), ref, s); same || err != nil {
 				t.Errorf("%d bytes against %d: %v, %v", size, len(other), same, err)
 			}
 		}
 		for _, cut := range []int{size / 2, size} {
 			broken := io.MultiReader(bytes.NewReader(data[:cut]), iotest.ErrReader(io.ErrUnexpectedEOF))
-			if same, err := Matches(t.Context(), broken, ref, s.get); same || !errors.Is(err, io.ErrUnexpectedEOF) {
+			if same, err := Matches(t.Context(), broken, ref, s); same || !errors.Is(err, io.ErrUnexpectedEOF) {
 				t.Errorf("%d bytes that fail after %d: %v, %v", size, cut, same, err)
 			}
 		}
 	}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := Matches(ended, bytes.NewReader([]byte{0}), Ref{Size: 1, Levels: 2}, newStore().get); err != context.Canceled {
+	if _, err := Matches(ended, bytes.NewReader([]byte{0}), Ref{Size: 1, Levels: 2}, newStore()); err != context.Canceled {
 		t.Errorf("with no time to fetch an index: %v", err)
 	}
 	for _, damaged := range []Ref{{Levels: 1}, {Size: 1, Levels: 2, Root: format.Hash{1}}} {
-		if same, err := Matches(t.Context(), bytes.NewReader(make([]byte, damaged.Size)), damaged, newStore().get); same || err != nil {
+		if same, err := Matches(t.Context(), bytes.NewReader(make([]byte, damaged.Size)), damaged, newStore()); same || err != nil {
 			t.Errorf("a damaged file: %v, %v", same, err)
 		}
 	}

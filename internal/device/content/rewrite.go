@@ -3,15 +3,10 @@ package content
 import (
 	"context"
 	"io"
+	"sort"
 	"sync"
-)
 
-// These bound the leaves that an edit goes through. A few indexes that repeat one
-// child can make trillions of tiny ones, where honest leaves have about 1 MB on average.
-const (
-	spareLeaves   = 1 << 14
-	leastMeanLeaf = 16 << 10
-	maxLeaves     = 1 << 25
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // An Extent is the bytes of a file from Start up to End.
@@ -25,71 +20,132 @@ type Edit struct {
 	Bytes      io.ReaderAt // all of the new version
 }
 
-// Rewrite is Write for a new version of the file that old reads. Of a large
-// file it reads and stores only the leaves that the edit touches, and the holes
-// all share one leaf.
+// within returns the written extents that overlap a stretch.
+func (e *Edit) within(start, end uint64) []Extent {
+	from := sort.Search(len(e.Written), func(i int) bool { return e.Written[i].End > int64(start) })
+	rest := e.Written[from:]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].Start >= int64(end) })]
+}
+
+// lookUpShare is the share of an old version that an edit must replace, for its indexes to be searched for leaves that have moved.
+const lookUpShare = 64
+
+// Rewrite is Write for a new version of the file that old reads. Of a large file it reads and stores
+// only the segments that the edit touches, and the indexes above them. Holes take no room.
 func (w *Writer) Rewrite(ctx context.Context, base BaseFunc, old *Reader, e Edit) (ref Ref, small []byte, err error) {
-	if e.Size <= maxLeaf {
-		return w.Write(ctx, base, sized{io.NewSectionReader(e.Bytes, 0, e.Size)})
+	whole := sized{io.NewSectionReader(e.Bytes, 0, e.Size)}
+	if e.Size < MinReused {
+		return w.Write(ctx, base, whole)
+	}
+	b, err := base(ctx)
+	if err != nil {
+		return Ref{}, nil, err
+	}
+	known := func(context.Context) (Base, error) { return b, nil }
+	if e.Size <= maxLeaf && (!b.Segments || b.IsRekeyed || e.Kept == 0) {
+		return w.Write(ctx, known, whole)
 	}
 	if err := old.root.check(); err != nil {
 		return Ref{}, nil, err
 	}
-	ref, err = w.build(ctx, base, func(ctx context.Context, b *builder) error {
-		hole := sync.OnceValues(func() (Ref, error) {
-			leaf := b.encrypter.encrypt(make([]byte, maxLeaf))
-			return leaf.Ref, b.encrypter.store(ctx, w.put, leaf)
-		})
-		var done int64 // the bytes before this have their leaves
-		catchUp := func(to int64) error {
-			if to == done {
-				return nil
-			}
-			return b.addBytes(ctx, io.NewSectionReader(e.Bytes, done, to-done))
+	e.Kept = max(0, min(e.Kept, e.Size, int64(old.root.Size)))
+	steps, err := planEdit(ctx, old, &e, b.Segments)
+	if err != nil {
+		return Ref{}, nil, err
+	}
+	if freshBytes(steps) < max(2*maxLeaf, old.root.Size/lookUpShare) {
+		b.Old = nil
+	}
+	version := &editedFile{edit: e, old: old}
+	ref, err = w.build(ctx, newLeafEncrypter(ctx, b), func(ctx context.Context, b *builder) (err error) {
+		for i := 0; err == nil && i < len(steps); i++ {
+			err = b.addStep(ctx, &steps[i], version)
 		}
-		var steps int64
-		for at, end := int64(0), int64(0); at < e.Size; at = end {
-			steps++
-			if steps > min(spareLeaves+at/leastMeanLeaf, maxLeaves) {
-				return garbled("a file of too many blocks")
-			}
-			var leaf Ref
-			var err error
-			if leaf, end, err = e.next(ctx, old, at, hole); err == nil && leaf.Size > 0 {
-				if err = catchUp(at); err == nil {
-					done, err = end, b.addStored(ctx, leaf)
-				}
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return catchUp(e.Size)
+		return err
 	})
 	return ref, nil, err
 }
 
-// next looks at the stretch that begins at a place, and returns where it ends.
-// If a stored leaf holds just those bytes, it returns that too.
-func (e *Edit) next(ctx context.Context, old *Reader, at int64, hole func() (Ref, error)) (leaf Ref, end int64, err error) {
-	for len(e.Written) > 0 && e.Written[0].End <= at {
-		e.Written = e.Written[1:]
+func (b *builder) addStep(ctx context.Context, s *step, from *editedFile) error {
+	switch {
+	case s.isFresh && s.Size < MinReused:
+		return b.addLeaf(ctx, int64(s.Size), func() (sealedLeaf, error) {
+			text := make([]byte, s.Size)
+			if err := from.read(ctx, text, s.start); err != nil {
+				return sealedLeaf{}, err
+			}
+			leaf, block := sealLeaf(text, b.encrypter.formFor(len(text)), secret.NewBlockKey())
+			return sealedLeaf{part: leaf, block: block, isNew: true}, nil
+		})
+	case s.isFresh:
+		return b.addStream(ctx, &stream{rest: &editedStretch{ctx, from, s.start, s.end()}})
+	case s.form == hole:
+		return b.addHole(ctx, s.Size)
 	}
-	untouched := func(end int64) bool { return len(e.Written) == 0 || e.Written[0].Start >= end }
-	kept := min(e.Kept, e.Size, int64(old.root.Size))
-	if at >= kept {
-		if end = at + maxLeaf; end <= e.Size && untouched(end) {
-			leaf, err = hole()
+	return b.addReady(ctx, s.part)
+}
+
+// An editedFile reads the new version. It takes only the written bytes from the edit's own
+// reader, which serves one call at a time, so that many segments of the old version can be fetched at once.
+type editedFile struct {
+	old *Reader
+
+	mu   sync.Mutex
+	edit Edit
+}
+
+func (f *editedFile) read(ctx context.Context, p []byte, start uint64) error {
+	end := start + uint64(len(p))
+	at := start
+	for _, written := range f.edit.within(start, end) {
+		from, to := max(uint64(written.Start), at), min(uint64(written.End), end)
+		if err := f.readUnwritten(ctx, p[at-start:from-start], at); err != nil {
+			return err
 		}
-		return leaf, end, err
+		if err := f.readWritten(p[from-start:to-start], from); err != nil {
+			return err
+		}
+		at = to
 	}
-	s, err := old.locate(ctx, uint64(at))
-	end = int64(s.end())
-	// A short last leaf is cut anew with what follows, or appends would leave crumbs.
-	if end > kept || !untouched(end) || s.Size < minLeaf && end == kept && end < e.Size {
-		return Ref{}, min(end, kept), err
+	return f.readUnwritten(ctx, p[at-start:], at)
+}
+
+func (f *editedFile) readWritten(p []byte, off uint64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n, err := f.edit.Bytes.ReadAt(p, int64(off))
+	switch {
+	case n == len(p):
+		return nil
+	case err == nil || err == io.EOF:
+		return io.ErrUnexpectedEOF
 	}
-	return s.Ref, end, err
+	return err
+}
+
+func (f *editedFile) readUnwritten(ctx context.Context, p []byte, off uint64) error {
+	kept := min(uint64(len(p)), max(off, uint64(f.edit.Kept))-off)
+	clear(p[kept:])
+	_, err := f.old.read(ctx, p[:kept], off, demand{})
+	return err
+}
+
+type editedStretch struct {
+	ctx     context.Context
+	file    *editedFile
+	at, end uint64
+}
+
+func (s *editedStretch) Read(p []byte) (int, error) {
+	if s.at == s.end {
+		return 0, io.EOF
+	}
+	p = p[:min(uint64(len(p)), s.end-s.at)]
+	if err := s.file.read(s.ctx, p, s.at); err != nil {
+		return 0, err
+	}
+	s.at += uint64(len(p))
+	return len(p), nil
 }
 
 // sized tells readHead how much is coming.

@@ -40,14 +40,14 @@ func TestRewrite(t *testing.T) {
 		source := &countedReader{ReaderAt: bytes.NewReader(data)}
 		e.Bytes = source
 		var err error
-		if ref, _, err = NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(ref, s.get), e); err != nil {
+		if ref, _, err = NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(ref, s), e); err != nil {
 			t.Fatal(err)
 		}
 		if round < 2 && source.bytes > maxLeaf+minLeaf {
 			t.Errorf("round %d read %d bytes", round, source.bytes)
 		}
 		var got bytes.Buffer
-		if _, err := Copy(t.Context(), &got, ref, s.get); err != nil || !bytes.Equal(got.Bytes(), data) {
+		if _, err := Copy(t.Context(), &got, ref, 0, s); err != nil || !bytes.Equal(got.Bytes(), data) {
 			t.Fatalf("round %d: %d bytes, want %d: %v", round, got.Len(), len(data), err)
 		}
 	}

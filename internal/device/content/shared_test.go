@@ -14,7 +14,7 @@ import (
 func (s *store) tinyLeaves() Ref {
 	ref := s.keep(encryptInPlace([]byte{0}))
 	for range 4 {
-		ref = s.keep(encryptIndex(slices.Repeat([]Ref{ref}, 1000)))
+		ref = s.keep(indexOf(slices.Repeat([]Ref{ref}, 1000)))
 	}
 	return ref
 }
@@ -24,16 +24,26 @@ func TestComparingTinyLeavesEndsWithItsContext(t *testing.T) {
 	ref := s.tinyLeaves()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := NewReader(ref, s.get).HasPrefix(ctx, NewReader(ref, s.get)); err != context.Canceled {
+	if _, err := NewReader(ref, s).HasPrefix(ctx, NewReader(ref, s)); err != context.Canceled {
 		t.Fatal(err)
 	}
 }
 
-func TestAnEditOfTinyLeavesIsRefused(t *testing.T) {
+func TestAnEditOfTinyLeavesOpensFewIndexes(t *testing.T) {
 	s := newStore()
 	ref := s.tinyLeaves()
+	edit := Edit{Size: int64(ref.Size), Kept: int64(ref.Size), Written: []Extent{{1, 2}}, Bytes: bytes.NewReader([]byte("ab"))}
+	_, _, err := NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(ref, s), edit)
+	if err != nil || s.fetched > 2*maxChildren || s.received > 1<<20 {
+		t.Errorf("%d fetches, %d bytes stored, %v", s.fetched, s.received, err)
+	}
+}
+
+func TestAnEditOfAnIndexThatNoWriterMakesIsRefused(t *testing.T) {
+	s := newStore()
+	ref := s.zeros(slices.Repeat([]int{1 << 10}, maxChildren+1)...)
 	edit := Edit{Size: int64(ref.Size), Kept: int64(ref.Size), Bytes: bytes.NewReader(nil)}
-	_, _, err := NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(ref, s.get), edit)
+	_, _, err := NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(ref, s), edit)
 	if !errors.Is(err, secret.ErrGarbled) {
 		t.Fatal(err)
 	}

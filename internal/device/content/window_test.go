@@ -11,7 +11,7 @@ func TestAllReadersTogetherHoldNoMoreThanTheWindow(t *testing.T) {
 	var readers []*Reader
 	got := make([]byte, len(data)/2)
 	for range 2 * windowSize / len(got) {
-		r := NewReader(ref, s.get)
+		r := NewReader(ref, s)
 		if _, err := r.ReadAt(t.Context(), got, 0); err != nil || !bytes.Equal(got, data[:len(got)]) {
 			t.Fatalf("a reader gave other bytes: %v", err)
 		}

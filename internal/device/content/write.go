@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -12,58 +11,78 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// writeWindow bounds the bytes that one Writer has cut but not yet stored.
-const writeWindow = 32 << 20
+const (
+	// writeWindow bounds the bytes that one Writer has cut but not yet stored.
+	writeWindow = 32 << 20
+	// leastInWindow is what a small block counts for, which bounds their number.
+	leastInWindow = 512 << 10
+	// indexesAtOnce is how many of one file's indexes can be on their way.
+	indexesAtOnce = 16
+)
 
 // A Writer stores files. Any number may be under way, in one bound on memory.
 type Writer struct {
 	put    Putter
 	window *semaphore.Weighted
 	fanout int
-	note   func(format.Hash)
+	note   func(block format.Hash, keptLevels uint8)
 }
 
 // NewWriter returns a writer that hands its blocks to put, several at once.
 func NewWriter(put Putter) *Writer {
-	return &Writer{put, semaphore.NewWeighted(writeWindow), fanout, func(format.Hash) {}}
+	return &Writer{put, semaphore.NewWeighted(writeWindow), fanout, func(format.Hash, uint8) {}}
 }
 
-// Noting returns a writer within w's bound that tells note of every block that
-// its files need: those that it stores, and those of an old version that it keeps.
-func (w *Writer) Noting(note func(format.Hash)) *Writer {
+// Noting returns a writer within w's bound that tells note of the blocks that its files need: those that it stores,
+// and those of an old version that it keeps. If keptLevels is over 1, the block is an index, and all below it are needed too.
+func (w *Writer) Noting(note func(block format.Hash, keptLevels uint8)) *Writer {
 	noting := *w
 	noting.note = note
 	return &noting
 }
 
-// Write encrypts and stores all of r. The only block of a Small file is not
+// Keeping returns a writer within w's bound that also hands each block to keep, once it is stored.
+func (w *Writer) Keeping(keep func(format.Hash, []byte)) *Writer {
+	keeping := *w
+	keeping.put = func(ctx context.Context, h format.Hash, block []byte) error {
+		err := w.put(ctx, h, block)
+		if err == nil {
+			keep(h, block)
+		}
+		return err
+	}
+	return &keeping
+}
+
+// Write encrypts and stores all of r, which may be Sparse. The only block of a Small file is not
 // stored but returned, to travel with its update.
 func (w *Writer) Write(ctx context.Context, base BaseFunc, r io.Reader) (ref Ref, small []byte, err error) {
 	head, err := readHead(r)
 	if err != nil || len(head) == 0 {
 		return Ref{}, nil, err
 	}
-	if len(head) > minLeaf {
-		ref, err = w.build(ctx, base, func(ctx context.Context, b *builder) error {
-			return b.addBytes(ctx, io.MultiReader(bytes.NewReader(head), r))
-		})
-		return ref, nil, err
-	}
-	if len(head) >= MinReused {
-		sealer, err := newLeafEncrypter(ctx, base)
-		if err != nil {
-			return Ref{}, nil, err
+	if len(head) < MinReused {
+		ref, block := encryptInPlace(head)
+		if ref.Size <= Small {
+			return ref, block, nil
 		}
-		leaf := sealer.encrypt(head)
-		w.note(leaf.Root)
-		return leaf.Ref, nil, sealer.store(ctx, w.put, leaf)
+		w.note(ref.Root, 1)
+		return ref, nil, w.put(ctx, ref.Root, block)
 	}
-	ref, block := encryptInPlace(head)
-	if ref.Size <= Small {
-		return ref, block, nil
+	b, err := base(ctx)
+	if err != nil {
+		return Ref{}, nil, err
 	}
-	w.note(ref.Root)
-	return ref, nil, w.put(ctx, ref.Root, block)
+	encrypter := newLeafEncrypter(ctx, b)
+	if len(head) <= minLeaf {
+		leaf := encrypter.encrypt(head, plain)
+		w.note(leaf.Root, 1)
+		return leaf.Ref, nil, encrypter.store(ctx, w.put, leaf)
+	}
+	ref, err = w.build(ctx, encrypter, func(ctx context.Context, b *builder) error {
+		return b.addStream(ctx, &stream{head: head, rest: r})
+	})
+	return ref, nil, err
 }
 
 // readHead reads until it is clear whether r fits in one leaf.
@@ -77,29 +96,26 @@ func readHead(r io.Reader) ([]byte, error) {
 	return head.Bytes(), err
 }
 
-// A builder takes the leaves of one file, in order. It encrypts and stores each
-// in a goroutine of its own, and builds the indexes in another.
+// A builder takes the parts of one file, in order. It encrypts and stores each
+// leaf in a goroutine of its own, and builds the indexes in another.
 type builder struct {
 	*Writer
 	encrypter *leafEncrypter
 	work      *errgroup.Group
-	leaves    chan chan Ref
+	parts     chan chan part
+	zeroLeaf  part // stands for holes, where the servers know no parts
 }
 
-// build returns the root above the leaves that feed adds: at least one.
-func (w *Writer) build(ctx context.Context, base BaseFunc, feed func(context.Context, *builder) error) (root Ref, err error) {
-	sealer, err := newLeafEncrypter(ctx, base)
-	if err != nil {
-		return Ref{}, err
-	}
+// build returns the root above the parts that feed adds: at least one.
+func (w *Writer) build(ctx context.Context, encrypter *leafEncrypter, feed func(context.Context, *builder) error) (root Ref, err error) {
 	work, ctx := errgroup.WithContext(ctx)
-	b := &builder{w, sealer, work, make(chan chan Ref, writeWindow/minLeaf)}
+	b := &builder{Writer: w, encrypter: encrypter, work: work, parts: make(chan chan part, maxChildren)}
 	work.Go(func() (err error) {
-		root, err = w.buildIndexes(ctx, b.leaves)
+		root, err = b.buildIndexes(ctx)
 		return err
 	})
 	if err := feed(ctx, b); err == nil {
-		close(b.leaves)
+		close(b.parts)
 	} else {
 		work.Go(func() error { return err }) // stops the others, unless one failed first
 	}
@@ -107,86 +123,138 @@ func (w *Writer) build(ctx context.Context, base BaseFunc, feed func(context.Con
 	return root, err
 }
 
-func (b *builder) addBytes(ctx context.Context, r io.Reader) error {
-	leaves := newCutter(b.encrypter.Keys, r)
+// addStream adds all that is left of a stream.
+func (b *builder) addStream(ctx context.Context, s *stream) error {
 	for {
-		plain, err := leaves.next(ctx)
-		if err != nil {
+		leaves := newCutter(b.encrypter.Keys, s, b.encrypter.Segments)
+		if err := b.addLeaves(ctx, leaves); err != nil || s.zeros == 0 {
 			return err
 		}
-		size := int64(plain.size)
-		if size == 0 {
-			plain.release()
+		if err := b.addReady(ctx, holeOf(s.zeros)); err != nil {
+			return err
+		}
+		s.zeros = 0
+	}
+}
+
+func (b *builder) addLeaves(ctx context.Context, leaves *cutter) error {
+	for {
+		cut, err := leaves.next(ctx)
+		switch {
+		case err != nil:
+		case cut.size == 0:
+			cut.release()
 			return nil
+		case b.encrypter.Segments && isZeros(cut.bytes()):
+			cut.release()
+			err = b.addReady(ctx, holeOf(uint64(cut.size)))
+		default:
+			err = b.addLeaf(ctx, int64(cut.size), func() (sealedLeaf, error) {
+				defer cut.release()
+				return b.encrypter.encrypt(cut.bytes(), b.encrypter.formFor(cut.size)), nil
+			})
 		}
-		if err := b.window.Acquire(ctx, size); err != nil {
-			return err
-		}
-		sealed := make(chan Ref, 1)
-		b.work.Go(func() error {
-			defer b.window.Release(size)
-			leaf := b.encrypter.encrypt(plain.take())
-			sealed <- leaf.Ref
-			return b.encrypter.store(ctx, b.put, leaf)
-		})
-		if err := b.add(ctx, sealed); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 }
 
-// addStored adds a leaf that the servers have already.
-func (b *builder) addStored(ctx context.Context, leaf Ref) error {
-	sealed := make(chan Ref, 1)
-	sealed <- leaf
+// addLeaf adds and stores one of about size bytes, which seal makes in the background.
+func (b *builder) addLeaf(ctx context.Context, size int64, seal func() (sealedLeaf, error)) error {
+	size = max(size, leastInWindow)
+	if err := b.window.Acquire(ctx, size); err != nil {
+		return err
+	}
+	sealed := make(chan part, 1)
+	b.work.Go(func() error {
+		defer b.window.Release(size)
+		leaf, err := seal()
+		if err != nil {
+			return err
+		}
+		sealed <- leaf.part
+		return b.encrypter.store(ctx, b.put, leaf)
+	})
 	return b.add(ctx, sealed)
 }
 
-func (b *builder) add(ctx context.Context, sealed chan Ref) error {
+// addHole adds zeros.
+func (b *builder) addHole(ctx context.Context, size uint64) error {
+	if b.encrypter.Segments {
+		return b.addReady(ctx, holeOf(size))
+	}
+	if size >= maxLeaf && b.zeroLeaf.Size == 0 {
+		leaf := b.encrypter.encrypt(make([]byte, maxLeaf), plain)
+		if err := b.encrypter.store(ctx, b.put, leaf); err != nil {
+			return err
+		}
+		b.zeroLeaf = leaf.part
+	}
+	for ; size >= maxLeaf; size -= maxLeaf {
+		if err := b.addReady(ctx, b.zeroLeaf); err != nil {
+			return err
+		}
+	}
+	return b.addStream(ctx, &stream{zeros: size, rest: bytes.NewReader(nil)})
+}
+
+// addReady adds a part for which nothing is to be stored.
+func (b *builder) addReady(ctx context.Context, p part) error {
+	sealed := make(chan part, 1)
+	sealed <- p
+	return b.add(ctx, sealed)
+}
+
+func (b *builder) add(ctx context.Context, sealed chan part) error {
 	select {
-	case b.leaves <- sealed:
+	case b.parts <- sealed:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-// buildIndexes keeps one unfinished index for each level, and returns the root.
-func (w *Writer) buildIndexes(ctx context.Context, leaves <-chan chan Ref) (Ref, error) {
-	var open [maxLevels + 1][]Ref
-	finish := func(level int) error {
-		ref, block := encryptIndex(open[level])
-		open[level], open[level+1] = open[level][:0], append(open[level+1], ref)
-		w.note(ref.Root)
-		return w.put(ctx, ref.Root, block)
+// buildIndexes returns the root. Like the leaves, the indexes are stored only once b.work is done.
+func (b *builder) buildIndexes(ctx context.Context) (Ref, error) {
+	storing := semaphore.NewWeighted(indexesAtOnce)
+	t := tree{fanout: b.fanout, store: func(ref Ref, block []byte) error {
+		if err := storing.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		b.note(ref.Root, 1)
+		b.work.Go(func() error {
+			defer storing.Release(1)
+			return b.put(ctx, ref.Root, block)
+		})
+		return nil
+	}}
+	for {
+		sealed, err := receive(ctx, b.parts)
+		if err != nil {
+			return Ref{}, err
+		}
+		if sealed == nil {
+			return t.root()
+		}
+		p, err := receive(ctx, sealed)
+		if err != nil {
+			return Ref{}, err
+		}
+		if p.form != hole {
+			b.note(p.Root, p.Levels)
+		}
+		if err := t.add(p); err != nil {
+			return Ref{}, err
+		}
 	}
-	for more := true; more; {
-		var sealed chan Ref
-		select {
-		case sealed, more = <-leaves:
-		case <-ctx.Done():
-			return Ref{}, ctx.Err()
-		}
-		if more {
-			leaf := <-sealed
-			w.note(leaf.Root)
-			open[1] = append(open[1], leaf)
-		}
-		for level := 1; len(open[level]) == w.fanout; level++ {
-			if err := finish(level); err != nil {
-				return Ref{}, err
-			}
-		}
-	}
-	for level := 1; ; level++ {
-		top := !slices.ContainsFunc(open[level+1:], func(refs []Ref) bool { return len(refs) > 0 })
-		if top && len(open[level]) == 1 {
-			return open[level][0], nil
-		}
-		if len(open[level]) > 0 {
-			if err := finish(level); err != nil {
-				return Ref{}, err
-			}
-		}
+}
+
+func receive[T any](ctx context.Context, from <-chan T) (value T, err error) {
+	select {
+	case value = <-from:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
 	}
 }

@@ -27,16 +27,24 @@ func NewBlockKey() BlockKey { return BlockKey(New()) }
 func (k *BlockKey) aead() cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(k[:])))) }
 
 // Encrypt encrypts plain in place, if it has room for BlockOverhead more bytes.
-func (k *BlockKey) Encrypt(plain []byte) []byte {
-	return k.aead().Seal(plain[:0], zeroNonce[:], plain, nil)
+func (k *BlockKey) Encrypt(plain []byte) []byte { return k.EncryptInto(plain, plain, nil) }
+
+// EncryptInto uses room, if that is large enough. The result opens only beside the same label.
+func (k *BlockKey) EncryptInto(room, plain, label []byte) []byte {
+	return k.aead().Seal(room[:0], zeroNonce[:], plain, label)
 }
 
 // Decrypt decrypts a block into new memory.
 func (k *BlockKey) Decrypt(block []byte) ([]byte, error) { return k.DecryptInto(nil, block) }
 
-// DecryptInto is Open that uses room, if that is large enough.
+// DecryptInto is Decrypt that uses room, if that is large enough.
 func (k *BlockKey) DecryptInto(room, block []byte) ([]byte, error) {
-	plain, err := k.aead().Open(room[:0], zeroNonce[:], block, nil)
+	return k.DecryptLabelled(room, block, nil)
+}
+
+// DecryptLabelled undoes EncryptInto.
+func (k *BlockKey) DecryptLabelled(room, block, label []byte) ([]byte, error) {
+	plain, err := k.aead().Open(room[:0], zeroNonce[:], block, label)
 	if err != nil {
 		return nil, ErrGarbled
 	}

@@ -265,11 +265,16 @@ func (l *link) spoil(block []byte) {
 }
 
 // passBlock passes on an answer of the block service. Those that hold a block
-// are told by their shape: the call's number, and then the block.
+// are told by their shape: the call's number, and then the block or an excerpt of it.
 func (l *link) passBlock(kind wire.Kind, frame codec.Value) error {
 	var b blockrpc.Block
-	if body := frame.(raw); len(l.plots) > 0 && len(body) > 8 && codec.Decode(body[8:], &b) == nil {
+	var excerpt format.Excerpt
+	switch body := frame.(raw); {
+	case len(l.plots) == 0 || len(body) <= 8:
+	case codec.Decode(body[8:], &b) == nil:
 		l.spoil(b.Data)
+	case codec.Decode(body[8:], &excerpt) == nil:
+		l.spoil(excerpt.Data)
 	}
 	return l.client.Send(kind, frame)
 }

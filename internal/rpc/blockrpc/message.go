@@ -33,6 +33,7 @@ const (
 	KindSizes                              // Names -> Sizes: how large are those on this node's disk? It is no use of them.
 	KindSeesProbe                          // format.Hash -> Presence: is the caller's probe in this node's object store?
 	KindEndpoint                           // -> format.Hash: of the endpoint of this node's object store
+	KindFetchExcerpt                       // ExcerptRequest -> format.Excerpt. One with no table is like the answer to Fetch
 )
 
 const (
@@ -80,6 +81,17 @@ type Block struct {
 func (b *Block) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Age)
 	c.Bytes(&b.Data, format.MaxBlock)
+}
+
+// An ExcerptRequest asks for some segments of a block.
+type ExcerptRequest struct {
+	Hash format.Hash
+	Run  format.SegmentRun
+}
+
+func (r *ExcerptRequest) Code(c *codec.Coder) {
+	r.Hash.Code(c)
+	r.Run.Code(c)
 }
 
 // Blocks is a batch of blocks.

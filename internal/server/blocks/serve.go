@@ -75,7 +75,7 @@ type User struct {
 }
 
 // readerCalls are all that such a connection may make.
-var readerCalls = []wire.Kind{blockrpc.KindPing, blockrpc.KindBackpressure, blockrpc.KindFetch, blockrpc.KindFetchCaughtUp}
+var readerCalls = []wire.Kind{blockrpc.KindPing, blockrpc.KindBackpressure, blockrpc.KindFetch, blockrpc.KindFetchCaughtUp, blockrpc.KindFetchExcerpt}
 
 // ServeUser is Serve for one of a user's devices, which share the user's limits.
 func (s *Store) ServeUser(conn *wire.Conn, user User) {
@@ -176,6 +176,12 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 			err = nil
 		}
 		return &blockrpc.Block{Data: block}, err
+	case blockrpc.KindFetchExcerpt:
+		var want blockrpc.ExcerptRequest
+		if err := codec.Decode(request, &want); err != nil {
+			return nil, err
+		}
+		return s.excerpt(want, loan)
 	case blockrpc.KindPut, blockrpc.KindStoreLocal:
 		blocks, err := decodeBlocks(request)
 		if err != nil {

@@ -25,7 +25,7 @@ func TestHasPrefix(t *testing.T) {
 		"shorter":       {s.write(t, s.replacing(old), 4, data[:len(data)-1]), false},
 	} {
 		before := s.fetched
-		got, err := NewReader(c.now, s.get).HasPrefix(t.Context(), NewReader(old, s.get))
+		got, err := NewReader(c.now, s).HasPrefix(t.Context(), NewReader(old, s))
 		if got != c.want || err != nil {
 			t.Errorf("%s: %v, %v", name, got, err)
 		}
@@ -41,7 +41,7 @@ func TestNoPrefixIsFoundInBytesThatAreMissing(t *testing.T) {
 		s := newStore()
 		ref := s.write(t, fresh, 4, make([]byte, size))
 		other := s.write(t, fresh, 4, make([]byte, size))
-		there, gone := NewReader(ref, s.get), NewReader(other, newStore().get)
+		there, gone := NewReader(ref, s), NewReader(other, newStore())
 		for _, pair := range [][2]*Reader{{there, gone}, {gone, there}} {
 			if got, err := pair[0].HasPrefix(t.Context(), pair[1]); got || !errors.Is(err, errGone) {
 				t.Errorf("%d bytes: %v, %v", size, got, err)
@@ -52,8 +52,8 @@ func TestNoPrefixIsFoundInBytesThatAreMissing(t *testing.T) {
 
 func TestZerosAreNoPrefixOfAShorterFile(t *testing.T) {
 	s := newStore()
-	short := NewReader(s.write(t, fresh, 4, make([]byte, 10)), s.get)
-	long := NewReader(s.write(t, fresh, 4, make([]byte, 20)), s.get)
+	short := NewReader(s.write(t, fresh, 4, make([]byte, 10)), s)
+	long := NewReader(s.write(t, fresh, 4, make([]byte, 20)), s)
 	if got, err := short.HasPrefix(t.Context(), long); got || err != nil {
 		t.Errorf("%v, %v", got, err)
 	}
@@ -61,7 +61,7 @@ func TestZerosAreNoPrefixOfAShorterFile(t *testing.T) {
 
 func TestALeafThatIsTooLargeIsNotEvenFetched(t *testing.T) {
 	s := newStore()
-	huge := NewReader(Ref{Size: maxLeaf + 1, Levels: 1}, s.get)
+	huge := NewReader(Ref{Size: maxLeaf + 1, Levels: 1}, s)
 	if _, err := huge.HasPrefix(t.Context(), huge); !errors.Is(err, secret.ErrGarbled) || s.fetched > 0 {
 		t.Errorf("%v, after %d fetches", err, s.fetched)
 	}

@@ -1,0 +1,116 @@
+package content
+
+import (
+	"context"
+)
+
+// A step is a stretch of a new version: a part of the old one, of any level, or a hole, or bytes that are to be stored.
+type step struct {
+	placed
+	isFresh bool // then only its start and Size are set
+}
+
+func freshStep(start, end uint64) step {
+	return step{placed{part{Ref: Ref{Size: end - start, Levels: 1}}, start}, true}
+}
+
+func freshBytes(steps []step) (n uint64) {
+	for i := range steps {
+		if steps[i].isFresh {
+			n += steps[i].Size
+		}
+	}
+	return n
+}
+
+// appendStep joins fresh stretches that touch, and drops empty ones.
+func appendStep(steps []step, s step) []step {
+	if last := len(steps) - 1; s.isFresh && last >= 0 && steps[last].isFresh {
+		steps[last].Size += s.Size
+		return steps
+	}
+	if s.Size == 0 {
+		return steps
+	}
+	return append(steps, s)
+}
+
+// A planner works out the steps of an edit. It opens only the indexes that have an edge of the edit below them.
+type planner struct {
+	*Edit
+	from    Source
+	minHole uint64
+	steps   []step
+}
+
+// planEdit takes an edit whose Kept is within both versions.
+func planEdit(ctx context.Context, old *Reader, e *Edit, hasParts bool) ([]step, error) {
+	p := &planner{Edit: e, from: old.from, minHole: maxLeaf}
+	if hasParts {
+		p.minHole = minHole
+	}
+	if e.Kept > 0 {
+		if err := p.addOld(ctx, placed{part: part{Ref: old.root}}, true); err != nil {
+			return nil, err
+		}
+	}
+	p.addUnwritten(placed{holeOf(uint64(e.Size - e.Kept)), uint64(e.Kept)}, uint64(e.Size))
+	return tidy(p.steps), nil
+}
+
+// addOld adds what becomes of a part of the old version that begins before Kept.
+func (p *planner) addOld(ctx context.Context, old placed, isRoot bool) error {
+	kept := uint64(p.Kept)
+	end := min(old.end(), kept)
+	written := p.within(old.start, end)
+	isReplaced := len(written) == 1 && uint64(written[0].Start) <= old.start && uint64(written[0].End) >= end
+	isExtended := old.end() == kept && p.Size > p.Kept
+	isIntact := len(written) == 0 && old.end() <= kept && !isExtended
+	isShortLeaf := old.form == plain && old.Levels == 1 && old.Size < minLeaf
+	switch {
+	case isReplaced, isShortLeaf && isExtended: // Appends would otherwise leave crumbs.
+		p.add(freshStep(old.start, end))
+	case old.Levels == 1:
+		p.addUnwritten(old, end)
+	case isIntact && !isRoot:
+		p.add(step{placed: old})
+	default:
+		return p.addChildren(ctx, old)
+	}
+	return nil
+}
+
+func (p *planner) addChildren(ctx context.Context, index placed) error {
+	children, err := index.children(ctx, p.from)
+	if err == nil && len(children) > maxChildren {
+		err = garbled("an index of too many blocks")
+	}
+	for i := 0; err == nil && i < len(children) && children[i].start < uint64(p.Kept); i++ {
+		if err = ctx.Err(); err == nil {
+			err = p.addOld(ctx, children[i], false)
+		}
+	}
+	return err
+}
+
+// addUnwritten adds a leaf or a hole as far as end. What cannot be kept of it is fresh.
+func (p *planner) addUnwritten(old placed, end uint64) {
+	done := old.start
+	keep := func(from, to uint64) {
+		from, to = old.cutAtOrAbove(from), old.cutAtOrBelow(to)
+		if from < to && (old.form != hole || to-from >= p.minHole) {
+			p.add(freshStep(done, from))
+			p.add(step{placed: old.between(from, to)})
+			done = to
+		}
+	}
+	from := old.start
+	for _, written := range p.within(old.start, end) {
+		keep(from, uint64(written.Start))
+		from = uint64(written.End)
+	}
+	keep(from, end)
+	p.add(freshStep(done, end))
+}
+
+func (p *planner) add(s step) { p.steps = appendStep(p.steps, s) }

@@ -1,0 +1,98 @@
+package blockrpc
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// A download is the calls for one block, or for some of it.
+type download struct {
+	client  *Client
+	hash    format.Hash
+	corrupt atomic.Bool // some node has sent a bad copy
+}
+
+// judge returns the error for a node's answer.
+func (d *download) judge(n *format.Node, isEmpty, isRight bool) error {
+	switch {
+	case isEmpty:
+		return ErrMissing
+	case isRight:
+		return nil
+	}
+	if d.corrupt.Store(true); d.client.OnBad != nil {
+		d.client.OnBad(n.ID, d.hash)
+	}
+	return ErrCorrupt
+}
+
+func (d *download) outcome(err error) error {
+	if err == nil {
+		return nil
+	}
+	if d.corrupt.Load() {
+		err = ErrCorrupt
+	}
+	return fmt.Errorf("block %.12s: %w", d.hash, err)
+}
+
+// Get returns the block named h. It fails with ErrCorrupt if it was sent only
+// bad copies, with ErrMissing if every node denies having one, with ErrBackend,
+// and otherwise tries until ctx ends.
+func (c *Client) Get(ctx context.Context, h format.Hash) ([]byte, error) {
+	d := &download{client: c, hash: h}
+	block, err := d.whole(ctx, KindFetch)
+	if err == ErrMissing {
+		block, err = d.whole(ctx, KindFetchCaughtUp) // A false ErrMissing is an accusation, and a block may still be in the log.
+	}
+	return block, d.outcome(err)
+}
+
+func (d *download) whole(ctx context.Context, kind wire.Kind) ([]byte, error) {
+	c := d.client
+	call := hedgedCall[[]byte]{client: c, near: d.hash, rtt: &c.gets, minDelay: getHedgeDelay}
+	if kind == KindFetchCaughtUp {
+		call.grace = denialGrace
+	}
+	call.ask = func(n *format.Node) ([]byte, error) {
+		var b Block
+		err := c.pool.Call(context.Background(), n, kind, 0, &d.hash, &b)
+		if err == nil {
+			err = d.judge(n, len(b.Data) == 0, format.BlockHash(b.Data) == d.hash)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return b.Data, nil
+	}
+	return call.run(ctx)
+}
+
+// GetExcerpt is Get for a run of the block's segments. It may return the whole block instead, as
+// an excerpt with no table, and does so if the block has no such run.
+func (c *Client) GetExcerpt(ctx context.Context, h format.Hash, run format.SegmentRun) (format.Excerpt, error) {
+	d := &download{client: c, hash: h}
+	call := hedgedCall[format.Excerpt]{client: c, near: h, rtt: &c.excerpts, minDelay: getHedgeDelay}
+	if int(run.Count)*format.SegmentSize > 2*largeRequest {
+		call.rtt = &c.gets
+	}
+	call.ask = func(n *format.Node) (e format.Excerpt, err error) {
+		if err = c.pool.Call(context.Background(), n, KindFetchExcerpt, 0, &ExcerptRequest{h, run}, &e); err == nil {
+			isWhole := len(e.Table) == 0
+			err = d.judge(n, isWhole && len(e.Data) == 0, isWhole && format.BlockHash(e.Data) == h || e.Proves(h, run))
+		}
+		if err != nil {
+			return format.Excerpt{}, err
+		}
+		return e, nil
+	}
+	excerpt, err := call.run(ctx)
+	if err == ErrMissing {
+		excerpt.Data, err = d.whole(ctx, KindFetchCaughtUp)
+	}
+	return excerpt, d.outcome(err)
+}
