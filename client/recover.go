@@ -162,7 +162,7 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 			return nil, err
 		}
 	}
-	if r.Forgotten, err = c.listCutOff(ctx, next.device, amendments); err != nil {
+	if r.Forgotten, err = c.listCutOff(ctx, next, amendments); err != nil {
 		return nil, err
 	}
 	undone := lostPurges(c.device.KnownPolicy(), policy)
@@ -179,7 +179,7 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 }
 
 // listCutOff adds to the home's list the saves that next's history lacks. That history has these amendments.
-func (c *Client) listCutOff(ctx context.Context, next *device.Device, amendments []format.Amendment) (forgotten bool, err error) {
+func (c *Client) listCutOff(ctx context.Context, next *Client, amendments []format.Amendment) (forgotten bool, err error) {
 	records, err := c.recent.all()
 	if err != nil {
 		return false, err
@@ -188,12 +188,12 @@ func (c *Client) listCutOff(ctx context.Context, next *device.Device, amendments
 	if err != nil {
 		return false, err
 	}
-	lastKept, err := lastHeld(ctx, next, headsOf(records))
+	lastKept, err := lastHeld(ctx, next.device, headsOf(records))
 	if err != nil {
 		return false, err
 	}
 	previous := all.forkPoint
-	if all.forkPoint, err = newBasis(ctx, c.device, next, amendments, lastKept); err != nil {
+	if all.forkPoint, err = newBasis(ctx, c.device, next.device, amendments, lastKept); err != nil {
 		return false, err
 	}
 	isCutOff := func(s save) bool { return s.head.Size > lastKept.Size }
@@ -206,6 +206,9 @@ func (c *Client) listCutOff(ctx context.Context, next *device.Device, amendments
 		all.forkPoint.earlier = all.sharedWithEarlier(&previous)
 	}
 	all.add(markGaps(records, gaps, isCutOff), all.forkPoint.generation)
+	if c.lostAmendments(next) {
+		c.keepPrivate(ctx, next, all.list)
+	}
 	all.forgetPurged(c.device.KnownPolicy())
 	if err := c.writeCutOffs(&all); err != nil {
 		return false, err

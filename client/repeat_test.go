@@ -449,6 +449,37 @@ func TestSavingAgainShowsNothingPrivateOnceItsRuleIsRemoved(t *testing.T) {
 	}
 }
 
+// Dave hears of the rule only with his last read, and may be none of its readers.
+func TestSavingAgainShowsNothingThatWasLaterMadePrivate(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ daveCut, reader, want string }{
+		{"write p/f secret", "dave", "open=1 p/ p/f=secret"},
+		{"write p/f secret", "alice", "open=1 p/"},
+		{"write p/new secret; mv p/new p/f", "dave", "open=1 p/ p/f=secret"},
+		{"write f secret; mv f p/f", "dave", "open=1 p/"},
+	} {
+		faketime.Run(t, c.daveCut+" for "+c.reader, func(t *testing.T) {
+			th := newTheft(t)
+			alice := th.alice
+			th.rollBack(func() {
+				as(t, th.Cluster, "dave").perform("write open 1; mkdir p; " + c.daveCut)
+				alice.makePrivate("/docs/p", "alice", c.reader)
+			})
+			survey := fixture.Must(alice.Survey(alice.ctx, quiet))
+			fixture.Must(alice.Resume(client.AcceptLostRules(alice.ctx), survey.Head, quiet))
+			fixture.Must(th.dave.Recover(th.dave.ctx))
+			left := th.dave.saveAgain()
+			if got := as(t, th.Cluster, "carol").contents("/docs"); got != "open=1 p/" || left == 0 {
+				t.Fatalf("Carol reads %s, and %d are left", got, left)
+			}
+			alice.makePrivate("/docs/p", "alice", c.reader)
+			if _, got := th.dave.saveAgain(), alice.contents("/docs"); got != c.want {
+				t.Errorf("with the rule set again, got %s", got)
+			}
+		})
+	}
+}
+
 // Dave last saw g with his text. Nothing tells him that f had that other name.
 func TestSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide(t *testing.T) {
 	faketime.Test(t, testSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # After the backup, Bob saves /keys/k, and /keys is then made private. After a restore the rule is lost, and "recover --save-again" must
 # leave the file until the rule is back. CONTROL=1: he saves it once /keys is private.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $T/backup >/dev/null || exit 2; }
