@@ -177,10 +177,16 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 	return d.judgeNote(ctx, text, d.verifier.Compare)
 }
 
-// CompareTrusted is Compare by verify.Client.CompareTrusted.
+// CompareTrusted is Compare by verify.Client.CompareTrusted. Consistent also says that this device has the note's root keys.
 func (d *Device) CompareTrusted(ctx context.Context, text string) (verify.Verdict, error) {
-	return d.judgeNote(ctx, text, d.verifier.CompareTrusted)
+	verdict, err := d.judgeNote(ctx, text, d.verifier.CompareTrusted)
+	if theirs, _ := ParseNote(text); err == nil && verdict == verify.Consistent && theirs.Charter == nil {
+		return verify.Unproven, errNoteLacksRootKeys
+	}
+	return verdict, err
 }
+
+var errNoteLacksRootKeys = fmt.Errorf(`%w: it shows no fork, but has no root keys to confirm: ask for one that was written after "forkguard root init"`, verify.ErrBadNote)
 
 // A noteJudge is a method of the device's verifier, and so needs the mutex.
 type noteJudge func(format.Hash, *verify.Note) (verify.Verdict, error)

@@ -147,6 +147,19 @@ func TestConfirmingTheRootKeysOnHonestServersStopsNobody(t *testing.T) {
 	}
 }
 
+// "Consistent" would tell Bob that he has the administrator's root keys.
+func TestANoteFromBeforeTheRootKeysConfirmsNone(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		w := newUpgradedWorld(t, "bob")
+		w.goesOn("founder")
+		early := w.noteOf("founder")
+		w.initRootKeys("founder")
+		if verdict, err := w.confirmRootKeys("bob", early); verdict != client.Unproven || !errors.Is(err, verify.ErrBadNote) || !w.goesOn("bob") {
+			t.Errorf("Bob is told %v: %v", verdict, err)
+		}
+	})
+}
+
 // The servers are honest, and Mallory makes up a first charter. Earlier releases believed one that an administrator's key had signed.
 func TestNoAdministratorsKeyMakesRootKeysCount(t *testing.T) {
 	skip.Slow(t)
