@@ -52,10 +52,10 @@ be forged. If you have restored a backup of your own, or have checked the files,
 give --accept-unaudited.
 
 It refuses if a private or protected directory has lost its rule, and holds files
-or is gone, since only an empty one can get such a rule. So it does if a directory
-that holds files would be scratch again. With --accept-lost-rules it goes on, and
-leaves those that hold files with no writers. Set their rules again before anybody
-recovers.
+or is gone, since a resume can give such a rule back only to an empty one. So it does
+if a directory that holds files would be scratch again. With --accept-lost-rules it
+goes on, and leaves those that hold files with no writers. Set their rules again
+before anybody recovers.
 
 It refuses if that history lacks a purge that this device knows of. Give
 --repeat-purges to erase those contents again, for good, or --drop-purges if the

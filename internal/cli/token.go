@@ -106,7 +106,7 @@ func newTokenCreate(a *app) *cobra.Command {
 device is revoked.
 
 Keep it secret. It holds the keys of these directories, so each must have readers of its
-own, which an administrator gives it while it is empty. With --shared-keys any directory
+own, which an administrator gives it with 'rule set --readers'. With --shared-keys any directory
 will do, and the token decrypts everything else that has the same readers. Revoking a
 token does not take back the keys that it holds.
 
@@ -176,7 +176,7 @@ func adviceOnSharedKeys(e *client.SharedKeysError) []string {
 		command += " --protected"
 	}
 	return []string{
-		"An administrator can give it keys of its own while it is empty:",
+		"An administrator can give it keys of its own:",
 		"  " + command,
 		"Or accept that with --shared-keys.",
 	}
