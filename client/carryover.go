@@ -101,7 +101,9 @@ func (o *carryOver) people() {
 			continue
 		}
 		u.Admin = u.Admin && (known != nil && known.Admin || u.ID == o.resumer.User)
-		u.NoVouch = u.NoVouch || known != nil && known.NoVouch
+		if known != nil && known.NoVouch != u.NoVouch { // only a leaver's name loses that mark
+			u.NoVouch = known.NoVouch || o.HasDevice(u.ID)
+		}
 		isNew := func(g format.GroupID) bool { return !o.branch.IsMember(o.before, u, g) }
 		u.Groups = slices.DeleteFunc(slices.Clone(u.Groups), isNew)
 	}

@@ -16,6 +16,7 @@ import (
 // endRights leaves a user as a new one would be, but edits at most some of the rules that name him.
 func (d *draft) endRights(u *format.User, maxRules int) {
 	u.Admin = false
+	u.NoVouch = false
 	u.Groups = nil
 	if q := d.before.QuotaLike(&format.Quota{OfUser: true, User: u.ID}); q != nil {
 		d.Quotas[q.ID] = format.Quota{ID: q.ID}
@@ -59,11 +60,11 @@ func keepsRights(p *state.Policy, name string) bool {
 		return false
 	}
 	u := &p.Users[i]
-	if slices.ContainsFunc(p.Devices, func(d format.Device) bool { return d.User == u.ID && !d.Revoked }) {
+	if p.HasDevice(u.ID) {
 		return false
 	}
 	isNamed := slices.ContainsFunc(p.Rules, func(r format.Rule) bool { return ruleNames(&r, u.ID) })
-	return isNamed || u.Admin || len(u.Groups) > 0 || p.QuotaLike(&format.Quota{OfUser: true, User: u.ID}) != nil
+	return isNamed || u.Admin || u.NoVouch || len(u.Groups) > 0 || p.QuotaLike(&format.Quota{OfUser: true, User: u.ID}) != nil
 }
 
 // endRightsInParts follows a revocation that was too large to edit the rules too.

@@ -19,6 +19,7 @@ func giveBobEverything(alice user) {
 	alice.ok(alice.rule("/by-group", who("@release"), who("@release"), false))
 	alice.ok(alice.rule("/by-name", who("alice", "bob"), who("alice", "bob"), true))
 	alice.ok(alice.rule("/pages", nil, who("bob"), true))
+	alice.ok(alice.SetVouching(ctx, "bob", false))
 	alice.ok(alice.SetQuotas(ctx, client.Usage{Bytes: 1 << 40}, "bob"))
 	alice.ok(alice.AddListener(ctx, client.Listener{User: "bob", Addr: "127.0.0.1:1"}))
 	alice.apply(alice.file("/by-group/f", "secret"), alice.file("/f", "public"))
@@ -35,7 +36,7 @@ func checkNewBobHasNothing(cluster *inproc.Cluster, alice user) {
 	newcomer.reads("/f", "public")
 	policy := must(alice.Policy(alice.ctx))
 	bob := policy.Users[slices.IndexFunc(policy.Users, func(u client.User) bool { return u.Name == "bob" })]
-	if bob.Admin || len(bob.Groups) > 0 || bob.Rules > 0 || len(policy.Listeners) > 0 {
+	if !bob.Vouches || bob.Admin || len(bob.Groups) > 0 || bob.Rules > 0 || len(policy.Listeners) > 0 {
 		alice.t.Errorf("the name keeps rights: %+v, %v", bob, policy.Listeners)
 	}
 	if tokens := must(alice.Tokens(alice.ctx, "bob")); len(tokens) > 0 {
@@ -97,4 +98,17 @@ func testAResumeGivesALeaversNameNoRightsBack(t *testing.T) {
 	th.rollBack(quiet)
 	th.alice.ok(th.alice.resume())
 	checkNewBobHasNothing(th.Cluster, th.alice)
+}
+
+// Dave knows that Carol may not vouch, and has not heard that she has left.
+func TestRevokingAUserWhoMayNotVouchStopsNoRecovery(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		th := newTheft(t)
+		alice := th.alice
+		alice.ok(alice.SetVouching(alice.ctx, "carol", false))
+		th.rollBack(quiet)
+		alice.ok(alice.resume())
+		alice.ok(alice.Revoke(alice.ctx, "carol"))
+		must(th.dave.Recover(th.dave.ctx))
+	})
 }

@@ -138,6 +138,11 @@ func (p *Policy) MayVouch(id format.UserID) bool {
 	return !user.NoVouch && (group == 0 || slices.Contains(user.Groups, format.GroupID(group-1)))
 }
 
+// HasDevice reports whether a user has any that is not revoked.
+func (p *Policy) HasDevice(id format.UserID) bool {
+	return slices.ContainsFunc(p.Devices, func(d format.Device) bool { return d.User == id && !d.Revoked })
+}
+
 // Rule returns the rule that governs what is inside dir.
 func (p *Policy) Rule(dir format.Path) *format.Rule {
 	rule, _ := p.governing(dir)

@@ -78,7 +78,7 @@ func (b *Branch) excessOfPeople(p *state.Policy, all rights) {
 		if u.Admin && (known == nil || !known.Admin) {
 			all[administers(u.ID)] = fmt.Sprintf("%q is an administrator", u.Name)
 		}
-		if known != nil && known.NoVouch && !u.NoVouch {
+		if known != nil && known.NoVouch && !u.NoVouch && p.HasDevice(u.ID) { // a leaver's name loses that mark
 			all.add(vouchRight, uint32(u.ID), "", "%q may vouch", u.Name)
 		}
 		for _, g := range u.Groups {
