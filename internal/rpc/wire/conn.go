@@ -59,7 +59,7 @@ type Conn struct {
 	socket net.Conn // beneath TLS, so that Close never waits for the peer
 	stream io.ReadWriter
 	prefix [5]byte // of the frame that is being read
-	peeked bool    // prefix is of a frame that has yet to be received
+	peeked int     // how much of prefix has been read, of a frame that has yet to be received
 
 	progressed atomic.Pointer[time.Time] // when a part of a large frame last arrived
 	arrived    atomic.Int64              // how much of the frame that is being read
@@ -169,9 +169,17 @@ func (c *Conn) writeFull(b []byte) error {
 
 // Peek waits for the next frame, and returns its kind and size. It is still to be received.
 func (c *Conn) Peek() (Kind, int, error) {
-	kind, size, err := c.readPrefix()
-	c.peeked = err == nil
-	return kind, size, err
+	if c.peeked < len(c.prefix) {
+		n, err := io.ReadFull(c.stream, c.prefix[c.peeked:])
+		if c.peeked += n; err != nil {
+			return 0, 0, err
+		}
+	}
+	size := int(binary.BigEndian.Uint32(c.prefix[:]))
+	if size > MaxFrame {
+		return 0, 0, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
+	}
+	return Kind(c.prefix[4]), size, nil
 }
 
 // Recv returns the next frame. The caller owns the bytes.
@@ -204,16 +212,9 @@ func (c *Conn) Borrow(use func(Kind, []byte) (keep bool, err error)) error {
 }
 
 func (c *Conn) readPrefix() (Kind, int, error) {
-	if c.peeked {
-		c.peeked = false
-	} else if _, err := io.ReadFull(c.stream, c.prefix[:]); err != nil {
-		return 0, 0, err
-	}
-	size := int(binary.BigEndian.Uint32(c.prefix[:]))
-	if size > MaxFrame {
-		return 0, 0, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
-	}
-	return Kind(c.prefix[4]), size, nil
+	kind, size, err := c.Peek()
+	c.peeked = 0
+	return kind, size, err
 }
 
 // readBody fills body. Any more memory follows the bytes that arrive, not the size

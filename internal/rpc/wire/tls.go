@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/dial"
+	"forkguard.dev/forkguard/internal/sys/socket"
 )
 
 // A Service is what a connection is for. It is agreed in the handshake, and
@@ -122,10 +123,11 @@ func (e *Endpoint) DialWithin(ctx context.Context, limit time.Duration, addr str
 
 // DialAny connects to whoever is at addr. The caller judges Conn.Peer.
 func (e *Endpoint) DialAny(ctx context.Context, addr string, s Service) (*Conn, error) {
-	socket, err := e.dial(ctx, addr)
+	dialled, err := e.dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
+	socket := socket.Direct(dialled)
 	return handshake(ctx, socket, newTLSStream(tls.Client, socket, e.config(s)))
 }
 
@@ -144,7 +146,7 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, services []Service
 func (e *Endpoint) ServeUntrusted(ctx context.Context, l net.Listener, services []Service, handle func(*Conn)) {
 	strangers := &untrustedSet{byHost: map[string]*list.List{}}
 	for number := uint64(1); ; number++ {
-		socket, err := l.Accept()
+		accepted, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -152,6 +154,7 @@ func (e *Endpoint) ServeUntrusted(ctx context.Context, l net.Listener, services 
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
+		socket := socket.Direct(accepted)
 		stranger := strangers.enter(socket)
 		go func() {
 			defer stranger.leave()

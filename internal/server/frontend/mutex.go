@@ -1,8 +1,12 @@
 package frontend
 
-import "sync"
+import (
+	"sync"
 
-// wakingMutex wakes sessions when it is released. Woken sooner, dozens at once would
+	"forkguard.dev/forkguard/internal/sys/crew"
+)
+
+// wakingMutex wakes sessions when it is released, all together. Woken sooner, they would
 // run straight into it.
 //
 // On a busy node hundreds of sessions wait for it, each of which must get a CPU in turn. The work that
@@ -10,7 +14,9 @@ import "sync"
 type wakingMutex struct {
 	sync.Mutex
 	queue sync.Mutex // is held while Lock waits, so only one of its callers can be ahead of one of lockFirst
-	woken []*session
+
+	repliers *crew.Crew
+	woken    []*crew.Task
 }
 
 func (l *wakingMutex) Lock() {
@@ -26,13 +32,13 @@ func (l *wakingMutex) Lock() {
 func (l *wakingMutex) lockFirst() { l.Mutex.Lock() }
 
 func (l *wakingMutex) Unlock() {
-	woken := l.woken
-	l.woken = nil
-	for _, s := range woken {
-		s.woken = false
+	if len(l.woken) == 0 {
+		l.Mutex.Unlock()
+		return
 	}
+	woken := append(make([]*crew.Task, 0, 64), l.woken...) // on the stack
+	clear(l.woken)
+	l.woken = l.woken[:0]
 	l.Mutex.Unlock()
-	for _, s := range woken {
-		s.signal()
-	}
+	l.repliers.Wake(woken...)
 }

@@ -281,6 +281,7 @@ func (f *Frontend) deactivate(s *session) {
 		return
 	}
 	s.activeUntil = time.Time{}
+	s.reception.SetUrgent(s.unvouched > 0)
 	f.localActive = slices.DeleteFunc(f.localActive, func(o *session) bool { return o == s })
 	if v := f.latest[s.user]; v != nil && v.Device == s.device {
 		v.activeUntil = time.Time{}

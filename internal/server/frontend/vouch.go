@@ -87,6 +87,7 @@ func (s *session) handleVouch(body []byte) error {
 		news.Urgent = f.waitingFor(s.lastVouch.Size, v.Size)
 	}
 	s.unvouched, s.lastVouch, s.known = s.unvouched-1, v, true
+	s.reception.SetUrgent(s.unvouched > 0 || s.isActive())
 	if v.Size > s.reached {
 		s.vouchProgress = vouchProgress{v.Size, now}
 	}

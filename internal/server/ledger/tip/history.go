@@ -31,6 +31,8 @@ type History struct {
 	policies          *policyCache
 	encodedAmendments encodedAmendments
 
+	shown atomic.Pointer[epoch.Epoch] // the tip, set before the mutex is released
+
 	mu           sync.RWMutex
 	recent       []*epoch.Epoch // the newest epochs; those from firstFull on are whole
 	firstFull    uint64
@@ -61,12 +63,8 @@ func NewHistory(db *store.DB) *History {
 	return &History{db: db, policies: new(policyCache), epochByStamp: map[format.Stamp]uint64{}}
 }
 
-// Tip returns the newest epoch.
-func (hist *History) Tip() *epoch.Epoch {
-	hist.mu.RLock()
-	defer hist.mu.RUnlock()
-	return hist.tip()
-}
+// Tip returns the newest epoch. It never waits.
+func (hist *History) Tip() *epoch.Epoch { return hist.shown.Load() }
 
 func (hist *History) tip() *epoch.Epoch { return hist.recent[len(hist.recent)-1] }
 

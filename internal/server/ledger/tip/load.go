@@ -18,6 +18,7 @@ import (
 func (hist *History) StartEmpty() {
 	hist.saved = &epoch.Epoch{State: new(state.State)}
 	hist.recent = []*epoch.Epoch{hist.saved}
+	hist.shown.Store(hist.saved)
 }
 
 // Salvage follows StartEmpty, and takes whatever can be read of the checkpoint with a size.
@@ -72,5 +73,6 @@ func (hist *History) StartAt(tip *epoch.Epoch, t *store.Target) error {
 	}
 	hist.recent, hist.firstFull, hist.saved = []*epoch.Epoch{tip}, tip.Header.Number, tip
 	hist.savedIndex, hist.savedLimits, hist.savedVouches = t.Index(), t.Limits, &t.Vouches
+	hist.shown.Store(tip)
 	return nil
 }

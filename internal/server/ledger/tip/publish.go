@@ -43,6 +43,7 @@ func (hist *History) PublishEntry(index uint64, made []*epoch.Epoch, limits epoc
 	hist.term = hist.nextTerm
 	hist.ages = ages
 	hist.trim()
+	hist.shown.Store(hist.tip())
 	return hist.inMemory(hist.firstFull).Version
 }
 
@@ -52,6 +53,7 @@ func (hist *History) PublishFollowed(e *epoch.Epoch) (oldest *triestore.Version)
 	defer hist.mu.Unlock()
 	hist.publish(e)
 	hist.partial = true
+	hist.shown.Store(e)
 	return hist.inMemory(hist.firstFull).Version
 }
 

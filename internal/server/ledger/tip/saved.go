@@ -36,6 +36,7 @@ func (hist *History) LastSaved(db *store.DB) *History {
 	d.amendments = slices.Clip(hist.amendments)
 	d.saved = &epoch.Epoch{Header: hist.saved.Header, State: &state.State{Policy: hist.saved.State.Policy}}
 	d.recent = []*epoch.Epoch{d.saved}
+	d.shown.Store(d.saved)
 	d.subtrees = subtreesOnDisk()
 	return d
 }

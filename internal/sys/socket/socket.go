@@ -1,0 +1,15 @@
+// Package socket reads and writes TCP connections with as few wake-ups as Linux allows.
+//
+// Go treats each read and write as a call that may block, and wakes a thread to watch over it. And whatever arrives
+// on any socket wakes the thread that polls. Direct ends the first, and a Set the second. On other systems, and
+// for connections that are not TCP, both do nothing. journal/a-cheap-exchange.md has the numbers.
+package socket
+
+// ErrEmpty is what a read gives in place of waiting. It is a temporary net.Error, so TLS can go on after it.
+var ErrEmpty error = emptyError{}
+
+type emptyError struct{}
+
+func (emptyError) Error() string   { return "nothing has arrived" }
+func (emptyError) Timeout() bool   { return true }
+func (emptyError) Temporary() bool { return true }
