@@ -8,6 +8,7 @@
 //   - While the node has time to spare, no user waits for it, however much more one does than the others.
 //   - Otherwise that time is shared max-min fairly: who needs less than an equal share gets it at once,
 //     and the heaviest users divide the rest (pool.go, tariff.go).
+//   - Nor does a flood of small saves make a long queue at the vouchers (unvouched.go).
 //   - No user adds to the history faster than devices can be expected to replay it (ration.go).
 //   - A device whose user must wait still gets the seals without which it cannot read.
 //
@@ -18,6 +19,7 @@ package fair
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -44,11 +46,14 @@ type Scheduler struct {
 	nodeTime pool
 	ration   ration
 	solitude solitude
+	queue    unvouched
+	vouched  atomic.Uint64
 }
 
 type account struct {
 	nodeTime  share
 	deposited time.Duration
+	unvouched int // saves, with those that this node has admitted
 	history   bucket
 	seals     map[format.DeviceID]bucket // those that were given while the user had to wait
 }
@@ -93,12 +98,15 @@ func (s *Scheduler) Admit(from Sender, v Save, now time.Time) (Deposit, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := s.account(from.User)
-	mustWait := s.exceeds(a, from, a.deposited, now)
+	s.queue.drop(s.vouched.Load(), now)
+	mustWait := s.exceeds(a, from, a.deposited, now) || !from.IsIdle && s.queue.isFullFor(a, now)
 	if mustWait && !(v.IsSeal && a.takeSeal(from.Device, now)) {
 		return Deposit{}, false
 	}
 	amount := s.tariff.deposit(v)
 	a.deposited += amount
+	a.unvouched++
+	s.queue.admitted++
 	return Deposit{a, amount}, true
 }
 
@@ -110,6 +118,8 @@ func (s *Scheduler) Refund(d *Deposit) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d.account.deposited -= d.amount
+	d.account.unvouched--
+	s.queue.admitted--
 	*d = Deposit{}
 }
 
@@ -147,6 +157,9 @@ type Entry struct {
 	Saves   []Applied
 	Tickets []format.DeviceID // the devices that had any
 	Took    time.Duration
+	Size    uint64 // of the history after it
+	// Ordering is how long this node's last item took from proposing to applying.
+	Ordering time.Duration
 	// VouchLag is how much longer than at best the fastest voucher now takes over an epoch.
 	VouchLag time.Duration
 }
@@ -166,6 +179,8 @@ func (s *Scheduler) Charge(e Entry, now time.Time) {
 	s.solitude.note(e.Tickets, now)
 	s.nodeTime.advance(now)
 	s.ration.countHeavyUsers(now)
+	s.queue.drop(s.vouched.Load(), now)
+	s.queue.note(e, now)
 	price := s.tariff.priceOf(e)
 	hasSolitary := s.solitude.hasLasted() && !s.ration.hasReplayer(now)
 	for _, v := range e.Saves {
@@ -174,9 +189,13 @@ func (s *Scheduler) Charge(e Entry, now time.Time) {
 		a.history = s.ration.charge(a.history, v, isSolitary, now)
 		if !isSolitary {
 			s.nodeTime.charge(&a.nodeTime, price.of(v), now)
+			s.queue.add(a, e.Size)
 		}
 	}
 }
+
+// NoteVouched takes the size of the history within which no save awaits vouchers. It takes no mutex.
+func (s *Scheduler) NoteVouched(size uint64) { s.vouched.Store(size) }
 
 // ChargeTime puts on a user's account time that the node has spent outside the log.
 func (s *Scheduler) ChargeTime(user format.UserID, took time.Duration, now time.Time) {

@@ -11,9 +11,10 @@ import (
 
 func TestBusyMachinesNeverWaitWhileThereIsTimeToSpare(t *testing.T) {
 	for name, change := range map[string]func(*sim){
-		"a quiet node":                func(*sim) {},
-		"a node that is short of CPU": func(s *sim) { s.slowness, s.perEntry, s.stalls = 2, 3*time.Millisecond, true },
-		"distant voters":              func(s *sim) { s.ordering = 100 * time.Millisecond },
+		"a quiet node":                                   func(*sim) {},
+		"a node that is short of CPU":                    func(s *sim) { s.slowness, s.perEntry, s.stalls = 2, 3*time.Millisecond, true },
+		"vouchers that are short of CPU, and few epochs": func(s *sim) { s.starved, s.perEntry = 50*time.Millisecond, 8*time.Millisecond },
+		"distant voters":                                 func(s *sim) { s.ordering = 100 * time.Millisecond },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSim(t)
@@ -75,6 +76,21 @@ func TestBulkLoadsLeaveRoomAtSlowVouchers(t *testing.T) {
 	t.Logf("%.0f%% of the voucher's time is used, and the others' p99 is %v", 100*used, p99(others))
 	if used < 0.5 || p99(others) > 75*time.Millisecond {
 		t.Error("the loads get too little, or the others wait behind them")
+	}
+}
+
+func TestFloodsOfSmallSavesLeaveRoomAtSlowVouchers(t *testing.T) {
+	s := newSim(t)
+	s.slowness, s.replay = 0.4, 2.5 // a voucher also checks each signature
+	others := s.add(100, device{rate: 1})
+	s.add(16, device{window: 128})
+	s.run(time.Second)
+	const length = 3 * time.Second
+	s.run(length)
+	used := s.replay * s.working.Seconds() / length.Seconds()
+	t.Logf("%.0f%% of the voucher's time is used, and the others' p99 is %v", 100*used, p99(others))
+	if used < 0.5 || p99(others) > 50*time.Millisecond {
+		t.Error("the floods get too little, or the others wait behind them")
 	}
 }
 

@@ -20,9 +20,10 @@ type sim struct {
 
 	ordering time.Duration // from a node to the log
 	perEntry time.Duration
-	slowness float64 // 1 is a machine that applies 20,000 small saves a second
-	replay   float64 // how many times as long a voucher takes
-	stalls   bool    // one entry in a hundred waits up to 50 ms for a CPU
+	slowness float64       // 1 is a machine that applies 20,000 small saves a second
+	replay   float64       // how many times as long a voucher takes
+	starved  time.Duration // how long a voucher waits for a CPU
+	stalls   bool          // one entry in a hundred waits up to 50 ms for a CPU
 
 	now     time.Time
 	log     []*save
@@ -31,6 +32,7 @@ type sim struct {
 	doneAt  time.Time
 	working time.Duration // on saves, in all
 
+	size      uint64
 	unvouched []*save
 	vouchedAt time.Time // when the voucher will have caught up
 }
@@ -56,6 +58,7 @@ type device struct {
 type save struct {
 	from                         *device
 	deposit                      Deposit
+	size                         uint64
 	arrived, loggedAt, vouchedAt time.Time
 }
 
@@ -99,6 +102,9 @@ func (s *sim) run(length time.Duration) {
 		for ; len(s.unvouched) > 0 && !s.now.Before(s.unvouched[0].vouchedAt); s.unvouched = s.unvouched[1:] {
 			v := s.unvouched[0]
 			v.from.open--
+			for i := range s.nodes {
+				s.nodes[i].NoteVouched(v.size)
+			}
 			v.from.waits = append(v.from.waits, s.now.Sub(v.arrived))
 		}
 	}
@@ -150,7 +156,8 @@ func (s *sim) beginEntry() {
 func (s *sim) endEntry() {
 	lag := max(s.vouchedAt.Sub(s.now), 0) + time.Duration(s.replay*float64(s.took-s.perEntry))
 	s.vouchedAt = s.now.Add(lag)
-	e := Entry{Took: s.took, VouchLag: lag}
+	s.size++
+	e := Entry{Took: s.took, VouchLag: lag + s.starved, Size: s.size, Ordering: s.ordering + s.took}
 	for _, v := range s.entry {
 		e.Saves = append(e.Saves, Applied{User: v.from.user, Bytes: 100 * v.from.changes, Cost: 4000 * v.from.changes})
 	}
@@ -160,7 +167,8 @@ func (s *sim) endEntry() {
 	for _, v := range s.entry {
 		v.from.node.Refund(&v.deposit)
 		v.from.onItsWay--
-		v.vouchedAt = s.vouchedAt
+		v.size = s.size
+		v.vouchedAt = s.vouchedAt.Add(s.starved)
 	}
 	s.unvouched = append(s.unvouched, s.entry...)
 	for _, v := range s.entry {

@@ -99,6 +99,7 @@ type voucherScheduler struct {
 	sampled  time.Time
 	pace     atomic.Int64 // see Pace
 	vouchLag atomic.Int64 // the excess of delay, for use outside the mutex
+	ordering atomic.Int64 // lastItemTook, for the same use
 	atWork   crowd
 	delay    vouchDelay
 }
@@ -113,6 +114,7 @@ func (f *Frontend) sample(now time.Time) {
 	f.past[len(f.past)-1], f.sampled = sizeSample{f.due, f.vouched.Size}, now
 	f.delay.tick(f.seats)
 	f.adjustPace(now)
+	f.ordering.Store(int64(f.lastItemTook))
 	f.vouchLag.Store(int64(f.delay.excess(now)))
 	f.Ledger.History.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].due {
@@ -227,6 +229,11 @@ func (f *Frontend) scheduleVouchers(now time.Time) {
 		if s.replyDue() {
 			s.wakeUp()
 		}
+	}
+	if f.lacksVouchers {
+		f.shares.NoteVouched(f.tip.Size())
+	} else {
+		f.shares.NoteVouched(f.vouched.Size)
 	}
 	f.holding = f.mustPauseUpdates(seats, need, now)
 }

@@ -90,7 +90,7 @@ func (f *Frontend) charge(epochs []*epoch.Epoch, now time.Time) {
 	if !f.isCurrent.Load() {
 		return // a node that catches up applies epochs faster than they were made
 	}
-	entry := fair.Entry{VouchLag: time.Duration(f.vouchLag.Load())}
+	entry := fair.Entry{VouchLag: time.Duration(f.vouchLag.Load()), Ordering: time.Duration(f.ordering.Load())}
 	for _, e := range epochs {
 		for i, bytes := range e.Bytes {
 			s := &e.Counted[i].Structure
@@ -98,6 +98,7 @@ func (f *Frontend) charge(epochs []*epoch.Epoch, now time.Time) {
 		}
 		entry.Tickets = append(entry.Tickets, e.Pinned...)
 		entry.Took += e.Took
+		entry.Size = e.Size()
 	}
 	f.shares.Charge(entry, now)
 }
