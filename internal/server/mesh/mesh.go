@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // Service is the one whose connections Serve takes.
@@ -22,12 +23,15 @@ const MaxMessage = 24 << 10
 const (
 	maxQueued = 256
 	redialIn  = 200 * time.Millisecond
-	// What is not urgent waits until its link has rested this long for each
+	// What is not urgent waits until the links have rested this long for each
 	// peer, so a node's writes do not grow with the size of the cluster.
 	batchDelayPerPeer = 150 * time.Microsecond
+	// A write that hangs for about this long means a peer that is cut off. A new
+	// connection finds it again sooner than this one's retransmissions would.
+	stuckAfter = time.Second
 )
 
-// A Mesh is one node's links to the others.
+// A Mesh is one node's links to the others. They rest and are written together, by a few workers.
 type Mesh struct {
 	Self            format.NodeID
 	Endpoint        *wire.Endpoint
@@ -36,16 +40,23 @@ type Mesh struct {
 	PeerLost        func(format.NodeID) // a peer that had been reached has hung up
 
 	running    sync.WaitGroup
-	mu         sync.Mutex
-	peers      map[format.Node]*peer
-	closed     bool
 	batchDelay atomic.Int64 // a duration
+
+	mu        sync.Mutex
+	peers     map[format.Node]*peer
+	closed    bool
+	writers   *crew.Crew  // made by the first SetMembers
+	rest      *time.Timer // made with them
+	restedAt  time.Time   // when the rest ends
+	isWaiting bool        // for that, so the timer is set
 }
 
+// A peer's fields are guarded by the mesh's mutex.
 type peer struct {
-	queue  chan []byte
-	urgent chan struct{}
-	stop   context.CancelFunc
+	queue   frame
+	isDue   bool
+	writing *crew.Task // or nil while there is no connection
+	stop    context.CancelFunc
 }
 
 type frame [][]byte
@@ -58,6 +69,10 @@ func (f *frame) Code(c *codec.Coder) {
 func (m *Mesh) SetMembers(nodes []format.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.writers == nil {
+		m.writers = crew.New()
+		m.rest = time.AfterFunc(time.Hour, m.endRest)
+	}
 	old := m.peers
 	m.peers = map[format.Node]*peer{}
 	for _, n := range nodes {
@@ -67,7 +82,7 @@ func (m *Mesh) SetMembers(nodes []format.Node) {
 		p := old[n]
 		if delete(old, n); p == nil {
 			ctx, stop := context.WithCancel(context.Background())
-			p = &peer{make(chan []byte, maxQueued), make(chan struct{}, 1), stop}
+			p = &peer{stop: stop}
 			m.running.Go(func() { m.link(ctx, n, p) })
 		}
 		m.peers[n] = p
@@ -83,20 +98,53 @@ func (m *Mesh) SetMembers(nodes []format.Node) {
 func (m *Mesh) Send(message []byte, urgent func(format.NodeID) bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	due, someWait := make([]*crew.Task, 0, 64), false
 	for n, p := range m.peers {
-		offer(p.queue, message)
+		if p.writing == nil || len(p.queue) == maxQueued {
+			continue
+		}
+		p.queue = append(p.queue, message)
 		if urgent == nil || urgent(n.ID) {
-			offer(p.urgent, struct{}{})
+			due = p.makeDue(due)
+		} else {
+			someWait = true
 		}
 	}
+	if someWait && !m.isWaiting {
+		if left := time.Until(m.restedAt); left > 0 {
+			m.isWaiting = true
+			m.rest.Reset(left)
+		} else {
+			due = m.allDue(due)
+		}
+	}
+	m.writers.Wake(due...)
 }
 
-func offer[T any](c chan T, v T) {
-	select {
-	case c <- v:
-	default:
-	}
+func (m *Mesh) endRest() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.isWaiting = false
+	m.writers.Wake(m.allDue(nil)...)
 }
+
+// allDue appends the tasks of all links that have something queued, and begins the next rest.
+func (m *Mesh) allDue(due []*crew.Task) []*crew.Task {
+	for _, p := range m.peers {
+		if len(p.queue) > 0 {
+			due = p.makeDue(due)
+		}
+	}
+	m.beginRest()
+	return due
+}
+
+func (p *peer) makeDue(due []*crew.Task) []*crew.Task {
+	p.isDue = true
+	return append(due, p.writing)
+}
+
+func (m *Mesh) beginRest() { m.restedAt = time.Now().Add(time.Duration(m.batchDelay.Load())) }
 
 func (m *Mesh) link(ctx context.Context, n format.Node, p *peer) {
 	for ctx.Err() == nil {
@@ -104,7 +152,7 @@ func (m *Mesh) link(ctx context.Context, n format.Node, p *peer) {
 		conn, err := m.Endpoint.Dial(limit, n.Addr, n.Key, Service)
 		cancel()
 		if err == nil {
-			m.sendLoop(ctx, conn, p)
+			m.use(ctx, conn, p)
 			m.PeerLost(n.ID)
 		}
 		select {
@@ -114,44 +162,53 @@ func (m *Mesh) link(ctx context.Context, n format.Node, p *peer) {
 	}
 }
 
-func (m *Mesh) sendLoop(ctx context.Context, conn *wire.Conn, p *peer) {
-	ctx, hungUp := context.WithCancel(ctx)
-	defer hungUp()
-	context.AfterFunc(ctx, func() { conn.Close() })
-	m.running.Go(func() { conn.Recv(); hungUp() })
-	for len(p.queue) > 0 {
-		<-p.queue // stale
-	}
-	// A write that hangs means a peer that is cut off. A new connection finds
-	// it again sooner than this one's retransmissions would.
-	stuck := time.AfterFunc(time.Second, hungUp)
-	defer stuck.Stop()
-	rested := time.NewTimer(0)
-	for out := frame(m.InitialMessages()); conn.Send(0, &out) == nil; stuck.Reset(time.Second) {
-		stuck.Stop()
-		rested.Reset(time.Duration(m.batchDelay.Load()))
-		select {
-		case <-p.urgent:
-		case <-rested.C:
-		case <-ctx.Done():
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case message := <-p.queue:
-			out = p.gather(append(out[:0], message))
+// use sends a peer's messages on a connection, until that fails.
+func (m *Mesh) use(ctx context.Context, conn *wire.Conn, p *peer) {
+	hangUp := func() { conn.Close() }
+	defer context.AfterFunc(ctx, hangUp)()
+	stuck := time.AfterFunc(stuckAfter, hangUp)
+	send := func(out frame) {
+		stuck.Reset(stuckAfter)
+		defer stuck.Stop()
+		if conn.Send(0, &out) != nil {
+			hangUp()
 		}
 	}
+	greet := sync.OnceFunc(func() { send(m.greeting()) })
+	writing := crew.NewTask(func() {
+		greet()
+		if out := m.take(p); len(out) > 0 {
+			send(out)
+		}
+	})
+	m.setWriting(p, writing)
+	m.writers.Wake(writing)
+	conn.Recv() // nothing comes but the end
+	hangUp()
+	m.setWriting(p, nil)
+	m.writers.Stop(writing)
+	stuck.Stop()
 }
 
-// gather adds to a frame what else is queued, which is then no longer urgent.
-func (p *peer) gather(out frame) frame {
-	select {
-	case <-p.urgent:
-	default:
-	}
-	for len(p.queue) > 0 && len(out) < maxQueued {
-		out = append(out, <-p.queue)
+func (m *Mesh) greeting() frame {
+	out := m.InitialMessages()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.beginRest()
+	return out
+}
+
+func (m *Mesh) setWriting(p *peer, writing *crew.Task) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p.writing, p.queue = writing, nil
+}
+
+func (m *Mesh) take(p *peer) (out frame) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p.isDue {
+		out, p.queue, p.isDue = p.queue, nil, false
 	}
 	return out
 }
@@ -176,4 +233,6 @@ func (m *Mesh) Close() {
 	m.mu.Unlock()
 	m.SetMembers(nil)
 	m.running.Wait()
+	m.rest.Stop()
+	m.writers.Close()
 }
