@@ -67,26 +67,26 @@ func (f *Frontend) awaitAdmission(conn *wire.Conn) *Caller {
 
 // archiveCall holds one of the user's slots while it works, and until its result has been sent.
 func (f *Frontend) archiveCall(guest *Caller, kind wire.Kind, request []byte) (codec.Value, error) {
-	slot, ctx := guest.limits.archive, guest.conn.Context()
-	if err := slot.acquire(ctx); err != nil {
+	slot, ctx := guest.limits.ArchiveCalls, guest.conn.Context()
+	if err := slot.Acquire(ctx); err != nil {
 		return nil, err
 	}
 	turn := archivePermit{frontend: f, conn: guest.conn, account: guest.principal()}
 	defer turn.end()
 	pace := func() error {
 		if turn.ctx == nil {
-			slot.release() // a turn can be long in coming, and the user has only one
+			slot.Release() // a turn can be long in coming, and the user has only one
 		}
 		return turn.pace()
 	}
 	result, err := f.dispatchCall(archive.Archive{Past: f.Ledger.Past, Pace: pace, TracesFrom: guest.firstEpoch()}, guest, kind, request)
 	if turn.ctx != nil {
 		turn.releaseShared()
-		if err := slot.acquire(ctx); err != nil {
+		if err := slot.Acquire(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return &wire.Held{Value: result, Release: slot.release}, cmp.Or(f.Ledger.Store.Err(), expiredRefusal(err))
+	return &wire.Held{Value: result, Release: slot.Release}, cmp.Or(f.Ledger.Store.Err(), expiredRefusal(err))
 }
 
 func (f *Frontend) status() *wire.NodeStatus {
@@ -183,7 +183,7 @@ func (f *Frontend) dispatchCall(l archive.Archive, guest *Caller, kind wire.Kind
 }
 
 func (f *Frontend) amendments(r wire.Range) (codec.Value, error) {
-	if r.To > f.Ledger.History.Tip().State.Policy.Number+1 {
+	if r.To > f.policy().Number+1 {
 		if err := f.CatchUp(); err != nil {
 			return nil, err
 		}

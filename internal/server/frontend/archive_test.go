@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/admit"
 )
 
 // Devices 0 and 1 are one user's.
@@ -37,7 +38,7 @@ func newLibrary(t *testing.T) *library {
 	}
 	s.Restart()
 	f := &Frontend{Config: Config{Ledger: s.Ledger}, ctx: t.Context(), rebuilds: newRebuildQueues(), tip: s.History.Tip()}
-	f.userLimits = map[format.UserID]*userLimits{}
+	f.limits = admit.NewTable(nil)
 	f.policyChanged()
 	t.Cleanup(f.running.Wait)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)

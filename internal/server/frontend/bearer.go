@@ -52,7 +52,7 @@ func (f *Frontend) serveBearer(conn *wire.Conn) {
 }
 
 func (f *Frontend) isRevoked(key format.PublicKey) bool {
-	return slices.ContainsFunc(f.Ledger.History.Tip().State.Policy.Devices, func(d format.Device) bool { return d.Key == key && d.Revoked })
+	return slices.ContainsFunc(f.policy().Devices, func(d format.Device) bool { return d.Key == key && d.Revoked })
 }
 
 // checkCredential wants a charter that lists a key as an administrator's, and is later than the policy's.
@@ -64,7 +64,7 @@ func (f *Frontend) checkCredential(key format.PublicKey, request []byte) error {
 	if _, err := f.Enrolled(key); !errors.Is(err, wire.ErrNotEnrolled) {
 		return err
 	}
-	policy := f.Ledger.History.Tip().State.Policy
+	policy := f.policy()
 	isNamed := policy.Charter != nil && h.Number > policy.Charter.Number && slices.Contains(h.Admins, key)
 	if !isNamed || h.Follows(policy.FS, policy.Charter) != nil {
 		return wire.ErrNotEnrolled
@@ -81,7 +81,7 @@ func (f *Frontend) enrolBearer(key format.PublicKey, request []byte) (codec.Valu
 	if _, err := f.Enrolled(key); !errors.Is(err, wire.ErrNotEnrolled) {
 		return new(wire.Enrolment), err
 	}
-	s, policy := &r.Structure, f.Ledger.History.Tip().State.Policy
+	s, policy := &r.Structure, f.policy()
 	if bearer := policy.Author(s); bearer == nil || bearer.Key != key {
 		return &wire.Enrolment{Refusal: "the amendment does not enrol its charter's bearer as the next device"}, nil
 	}
@@ -98,7 +98,7 @@ func (f *Frontend) enrolBearer(key format.PublicKey, request []byte) (codec.Valu
 	if _, err := f.barrier(randomHash()); err != nil { // the log keeps a node's items in order
 		return nil, err
 	}
-	if !slices.ContainsFunc(f.Ledger.History.Tip().State.Policy.Devices, func(d format.Device) bool { return d.Key == key }) {
+	if !slices.ContainsFunc(f.policy().Devices, func(d format.Device) bool { return d.Key == key }) {
 		return &wire.Enrolment{Refusal: "the amendment did not apply"}, nil
 	}
 	return new(wire.Enrolment), nil

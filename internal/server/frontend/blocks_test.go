@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/admit"
 )
 
 // A hugeFile is a store with all blocks of a file that has a root and one level of full indexes.
@@ -41,7 +42,7 @@ func (f *hugeFile) Lost(_ context.Context, hs []format.Hash) ([]format.Hash, err
 
 func checkFileOf(t *testing.T, blocks, limit int) (lookedUp int, err error) {
 	file := &hugeFile{indexes: blocks/format.MaxFanout + 1, index: indexOf(format.MaxFanout)}
-	s := &session{frontend: &Frontend{Config: Config{Blocks: file}}, limits: &userLimits{blockChecks: make(permits, 1)}}
+	s := &session{frontend: &Frontend{Config: Config{Blocks: file}}, limits: admit.NewTable(nil).User(0)}
 	_, err = s.missingBelow(t.Context(), new(state.Policy), []format.Change{{Content: format.Content{Levels: 3}}}, limit, func() {})
 	return file.lookedUp, err
 }

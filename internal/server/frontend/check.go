@@ -21,8 +21,6 @@ const (
 	checkProgressEvery = 250 * time.Millisecond
 	// A check that ended longer ago than this is made again, since blocks come and go.
 	checkLasts = time.Minute
-	// userLastingChecks bounds the memory of a user's updates whose checks outlast their sessions.
-	userLastingChecks = userBuffered / 2
 )
 
 var errCheckStalled = errors.New("too few nodes are storing blocks")
@@ -85,19 +83,18 @@ func (s *session) checkFor(v *save, carried [][]byte, others []format.Hash) *blo
 		return earlier
 	}
 	c := &blockCheck{key: key, counter: v.entry.Structure.Counter, began: time.Now(), done: make(chan struct{})}
-	isNext := c.counter == f.tip.Counter(s.device)+1
-	fits := s.limits.lastingChecks == 0 || s.limits.lastingChecks+v.size <= userLastingChecks
+	var endLasting func()
+	if c.counter == f.tip.Counter(s.device)+1 {
+		endLasting = s.limits.BeginLastingCheck(v.size)
+	}
 	parent := s.ctx
-	lastingBytes := 0
-	if isNext && fits {
+	if endLasting != nil {
 		if earlier != nil {
 			earlier.cancel(nil)
 		}
 		f.checks[s.device] = c
 		parent = f.ctx
-		lastingBytes = v.size
 	}
-	s.limits.lastingChecks += lastingBytes
 	ctx, cancel := context.WithCancelCause(parent)
 	c.cancel = cancel
 	s.workers.Go(func() {
@@ -105,9 +102,9 @@ func (s *session) checkFor(v *save, carried [][]byte, others []format.Hash) *blo
 		cancel(nil)
 		c.ended = time.Now()
 		close(c.done)
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		s.limits.lastingChecks -= lastingBytes
+		if endLasting != nil {
+			endLasting()
+		}
 	})
 	return c
 }
@@ -126,7 +123,7 @@ func (s *session) runCheck(ctx context.Context, c *blockCheck, v *save, carried 
 		missing, c.err = f.Blocks.Lost(ctx, others)
 	}
 	if c.err == nil && len(missing) == 0 {
-		policy := f.Ledger.History.Tip().State.Policy // a later bar makes the update void
+		policy := f.policy() // a later bar makes the update void
 		missing, c.err = s.missingBelow(ctx, policy, v.entry.Structure.Update.Changes, maxUpdateBlocks, c.step)
 	}
 	if c.err == nil && len(missing) == 0 {

@@ -19,7 +19,7 @@ func (f *Frontend) countBlocks(guest *Caller, encoded []byte) (codec.Value, erro
 	if err := codec.Decode(encoded, &request); err != nil {
 		return nil, err
 	}
-	if f.Census == nil || !f.Ledger.History.Tip().State.Policy.Users[guest.User].Admin {
+	if f.Census == nil || !f.policy().Users[guest.User].Admin {
 		return nil, errors.New("only an administrator may have the blocks counted")
 	}
 	return f.Census.Answer(guest.conn.Context(), request)

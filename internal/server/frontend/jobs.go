@@ -14,9 +14,6 @@ import (
 // A node admits a job for as long as its token works, keeps its queries within those of the token's directories that
 // its maker can reach, and shows it no epoch or state from before the token. Later ones it cannot withhold: if nobody vouches, a job must replay them.
 
-// userJobConns is how many connections one user's jobs may have, beside those of her devices.
-const userJobConns = format.MaxJobs
-
 const errTooManyJobs = wire.Refusal("too many jobs are at work")
 
 // jobTable is what a node knows of the jobs. The front's mutex guards it.
@@ -79,7 +76,7 @@ func (f *Frontend) checkToken(t *format.TokenGrant) error {
 // admitJob is Admit for a connection that has shown a credential. The node catches up before it refuses, since the token may be new.
 func (f *Frontend) admitJob(conn *wire.Conn) (*Caller, error) {
 	job, ok := conn.Job()
-	if !ok || !job.IsCertified(f.Ledger.History.Tip().State.Policy.FS) {
+	if !ok || !job.IsCertified(f.policy().FS) {
 		return nil, wire.Refusal(state.ErrUncertified.Error())
 	}
 	if g, err := f.tryAdmitJob(conn, job); err == nil {
@@ -105,12 +102,11 @@ func (f *Frontend) tryAdmitJob(conn *wire.Conn, job *format.Job) (*Caller, error
 		return nil, wire.Refusal(err.Error())
 	}
 	user := f.tip.State.Policy.Devices[job.Token.Maker].User
-	g := &Caller{Device: format.FirstJob, User: user, job: job, front: f, conn: conn, limits: f.limitsOf(user)}
-	if g.limits.jobConns >= userJobConns {
+	g := &Caller{Device: format.FirstJob, User: user, job: job, front: f, conn: conn, limits: f.limits.User(user)}
+	if g.disconnect = g.limits.ConnectJob(); g.disconnect == nil {
 		return nil, errTooManyJobs
 	}
-	g.limits.jobConns++
-	g.inbound = g.limits.inbound.Within(f.inbound)
+	g.inbound = g.limits.Inbound(false)
 	f.jobs.callers[g] = struct{}{}
 	g.trust()
 	return g, nil

@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/admit"
 	"forkguard.dev/forkguard/internal/server/fair"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/reply"
@@ -13,14 +14,14 @@ import (
 
 // bareFront returns one with no ledger, at the team's genesis.
 func bareFront() *Frontend {
-	f := &Frontend{tip: &epoch.Epoch{State: &state.State{Policy: team.Policy}}, userLimits: map[format.UserID]*userLimits{}}
+	f := &Frontend{tip: &epoch.Epoch{State: &state.State{Policy: team.Policy}}, limits: admit.NewTable(nil)}
 	f.vouched = new(reply.Vouched)
 	f.isCurrent.Store(true)
 	return f
 }
 
 func (f *Frontend) sessionOf(user format.UserID) *session {
-	return &session{frontend: f, user: user, limits: f.limitsOf(user)}
+	return &session{frontend: f, user: user, limits: f.limits.User(user)}
 }
 
 func saveOf(s *session, op format.Op, size int) *save {
@@ -30,7 +31,7 @@ func saveOf(s *session, op format.Op, size int) *save {
 
 func TestThereIsAlwaysRoomForSealsAndRevocations(t *testing.T) {
 	f := bareFront()
-	f.sessionOf(1).account(userBuffered, 0)
+	f.sessionOf(1).account(admit.UserBuffered, 0)
 	takes := func(user format.UserID, op format.Op, size int) bool {
 		s := f.sessionOf(user)
 		return s.hasRoomFor(saveOf(s, op, size))
@@ -41,7 +42,7 @@ func TestThereIsAlwaysRoomForSealsAndRevocations(t *testing.T) {
 	if !takes(2, format.OpUpdate, 16<<20) {
 		t.Error("one user has taken another's room")
 	}
-	f.bufferedBytes = nodeBuffered
+	f.sessionOf(3).account(admit.NodeBuffered-admit.UserBuffered, 0)
 	if takes(2, format.OpUpdate, 1<<20) || takes(2, format.OpAmend, 1<<20) {
 		t.Error("a full node takes more")
 	}

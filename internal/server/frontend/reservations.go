@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/admit"
 )
 
 // A writer's turn in a protected directory lapses after a number of epochs, and
@@ -34,7 +35,8 @@ func (f *Frontend) proposeEmptyEpoch(before uint64) bool {
 	if len(late) > 0 && len(f.tickets) == 0 {
 		now := time.Now()
 		for _, device := range late {
-			f.chargeReserve(f.tip.State.Policy.Devices[device].User, leastCharge, now)
+			policy := f.tip.State.Policy
+			f.limits.User(policy.Devices[device].User).ChargeReserve(policy, admit.LeastCharge, now)
 		}
 		f.tickets = append(f.tickets, ticket{hash: randomHash()})
 		f.propose(now)

@@ -44,7 +44,7 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 	v.arrived = time.Now()
 	v.needsReceipt = !structure.IsPlainSeal()
 	s.releases.passedAt = v.arrived // it ends pins as a release does
-	policy := f.Ledger.History.Tip().State.Policy
+	policy := f.policy()
 	if !s.key.Signed(format.StructureClaim(policy.FS, v.hash), structure.Signature) {
 		return refusal(wire.BadRequest, "the structure's signature is wrong")
 	}
@@ -68,7 +68,7 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 		// Writers cannot check that the administrators have keys which are announced as earlier versions did.
 		v.entry.Void = true
 		v.stored = true
-	case f.Blocks.Full() && (grows(structure) || len(r.Blocks) > 0 || s.tooLargeForReserve(structure, size)) && f.Blocks.StillFull():
+	case f.Blocks.Full() && (grows(structure) || len(r.Blocks) > 0 || structure.Op == format.OpUpdate && !s.limits.FitsReserve(policy, size)) && f.Blocks.StillFull():
 		v.entry = epoch.Entry{Structure: structure.Redact(), Void: true}
 		v.stored = true
 	case understatesCarried(countable(policy, structure.Update.Changes), r.Blocks), wouldStall:
@@ -143,7 +143,7 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 	if structure.Counter == counter+1 && s.intrudes(now) {
 		return false, s.declineSave(structure.Counter, slotInUse, now)
 	}
-	if structure.Counter > counter && !f.spendReserve(s.user, v, now) {
+	if structure.Counter > counter && !s.spendReserve(v, now) {
 		return false, s.declineSave(structure.Counter, overAllowance, now)
 	}
 	s.saves = append(s.saves, v)

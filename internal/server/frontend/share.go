@@ -43,7 +43,7 @@ func (s *session) release() {
 		if v.released {
 			continue
 		}
-		if !s.mayGrow(&v.entry.Structure) {
+		if !f.growth.Allows(f.tip, s.user, &v.entry.Structure) {
 			v.entry.Void = true
 			s.treeWasFull.Store(true)
 		}

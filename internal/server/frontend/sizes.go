@@ -57,7 +57,7 @@ func understatesCarried(contents []*format.Content, carried [][]byte) bool {
 
 // checkSizes judges the others, which are known to be stored.
 func (s *session) checkSizes(ctx context.Context, v *save, step func()) error {
-	contents := countable(s.frontend.Ledger.History.Tip().State.Policy, v.entry.Structure.Update.Changes)
+	contents := countable(s.frontend.policy(), v.entry.Structure.Update.Changes)
 	if len(contents) == 0 {
 		return nil
 	}

@@ -42,7 +42,7 @@ func needsTwoZones(s *format.Structure) bool {
 // That device could then neither read nor add a node. It first waits for the zone, as the saves of others do.
 func (s *session) wouldStallAdmin(structure *format.Structure) (bool, error) {
 	f := s.frontend
-	if !f.mayBeInOneZone() || !needsTwoZones(structure) || !f.Ledger.History.Tip().State.Policy.Users[s.user].Admin {
+	if !f.mayBeInOneZone() || !needsTwoZones(structure) || !f.policy().Users[s.user].Admin {
 		return false, nil
 	}
 	s.setArriving(true)

@@ -1,4 +1,4 @@
-package frontend
+package admit
 
 import (
 	"forkguard.dev/forkguard/internal/core/format"
@@ -18,9 +18,15 @@ const (
 	changeGrowth = 10 << 10
 )
 
-// nearlyFull reports whether the tree has nearly all the memory that it may have, and a flush will not mend that.
-func (f *Frontend) nearlyFull(e *epoch.Epoch) bool {
-	return f.TreeMemory > 0 && e.TreeBytes-e.Unflushed > f.TreeMemory-f.TreeMemory/reserveDivisor
+// Growth rations the last of the tree's memory. It is for one goroutine at a time.
+type Growth struct {
+	Limit int                   // how many bytes the tree may take, or 0 for any number
+	grown map[format.UserID]int // by each user since the tree became tight
+}
+
+// NearlyFull reports whether the tree has nearly all the memory that it may have, and a flush will not mend that.
+func (g *Growth) NearlyFull(e *epoch.Epoch) bool {
+	return g.Limit > 0 && e.TreeBytes-e.Unflushed > g.Limit-g.Limit/reserveDivisor
 }
 
 // growth returns about the most that a structure can add to the tree.
@@ -43,32 +49,30 @@ func growth(s *format.Structure) int {
 	return count*changeGrowth + state.StructureSize(s)
 }
 
-// noteGrowth counts an epoch's updates against their users' rations. The front's mutex is held.
-func (f *Frontend) noteGrowth(e *epoch.Epoch) {
-	if !f.nearlyFull(e) {
-		f.grown = nil
+// Note counts an epoch's updates against their users' rations.
+func (g *Growth) Note(e *epoch.Epoch) {
+	if !g.NearlyFull(e) {
+		g.grown = nil
 		return
 	}
-	if f.grown == nil {
-		f.grown = map[format.UserID]int{}
+	if g.grown == nil {
+		g.grown = map[format.UserID]int{}
 	}
 	for i := range e.Counted {
 		n := &e.Counted[i]
 		if more := growth(&n.Structure); more > 0 && n.Result.Status == format.OK {
 			// Its cost tells if it wrote more than it seems to, as through hard links.
-			f.grown[e.State.Policy.UserOf(&n.Structure)] += max(more, e.Costs[i])
+			g.grown[e.State.Policy.UserOf(&n.Structure)] += max(more, e.Costs[i])
 		}
 	}
 }
 
-// mayGrow reports whether the tree has room for a structure of the session's. The
-// front's mutex is held.
-func (s *session) mayGrow(structure *format.Structure) bool {
-	f := s.frontend
-	if !f.nearlyFull(f.tip) {
+// Allows reports whether the tree has room for a user's structure.
+func (g *Growth) Allows(tip *epoch.Epoch, user format.UserID, structure *format.Structure) bool {
+	if !g.NearlyFull(tip) {
 		return true
 	}
 	more := growth(structure)
-	ration := f.TreeMemory / reserveDivisor / reserveShares
-	return more == 0 || f.tip.TreeBytes+more <= f.TreeMemory && f.grown[s.user]+more <= ration
+	ration := g.Limit / reserveDivisor / reserveShares
+	return more == 0 || tip.TreeBytes+more <= g.Limit && g.grown[user]+more <= ration
 }
