@@ -14,7 +14,7 @@ type Arena struct {
 	used     int
 	copies   map[*Node]*Node // of the roots that a walk was given
 	held     []Lease
-	beside   []byte // the hashes of its runs
+	steps    []byte // of its runs
 }
 
 const blockNodes, keptBlocks = 256, 128
@@ -37,7 +37,7 @@ func (r *Arena) Release() {
 	}
 	clear(r.copies)
 	clear(r.held)
-	r.used, r.held, r.beside = 0, r.held[:0], r.beside[:0]
+	r.used, r.held, r.steps = 0, r.held[:0], r.steps[:0]
 	rooms.Put(r)
 }
 

@@ -20,12 +20,13 @@ import (
 type kind uint8
 
 const (
-	kindEmpty  kind = 0 // only in witnesses: in memory, the empty trie is nil
-	kindStub   kind = 1
-	kindBranch kind = 2
-	kindLeaf   kind = 4 // with the flags below
-	flagDir    kind = 1 // the leaf carries a trie
-	flagClosed kind = 2 // data is the hash of the value, not the value
+	kindEmpty     kind = 0 // only in witnesses: in memory, the empty trie is nil
+	kindStub      kind = 1
+	kindBranch    kind = 2
+	kindEditedRun kind = 3 // only in a recording walk: see run
+	kindLeaf      kind = 4 // with the flags below
+	flagDir       kind = 1 // the leaf carries a trie
+	flagClosed    kind = 2 // data is the hash of the value, not the value
 )
 
 // A Node is the root of a trie, or a leaf found in one. Nil is the empty trie.
@@ -35,10 +36,11 @@ type Node struct {
 	kind   kind
 	hashed bool
 
-	seen  bool // by the walk that has the room. No other walk may change the node
-	whole bool // and the value was read
-	run   run
-	room  *Arena
+	seen       bool // by the walk that has the room. No other walk may change the node
+	whole      bool // and the value was read
+	run        run
+	keepsSides bool
+	room       *Arena
 
 	from Source // what can open a stub,
 	ref  uint64 // and where it looks
@@ -109,6 +111,8 @@ func (n *Node) sum() *format.Hash {
 		return &n.hash
 	case n.kind == kindBranch:
 		n.hash = format.SumPair(format.DomainTrieBranch, n.child[0].sum(), n.child[1].sum())
+	case n.kind == kindEditedRun:
+		n.climb(nil)
 	default:
 		var buf [80]byte
 		value := n.ValueHash()

@@ -17,7 +17,6 @@ var ErrMissing = errors.New("the proof leaves out a part that is needed")
 type Walk struct {
 	arena     *Arena
 	recording bool
-	editing   bool // so every level will be opened in the end
 	err       error
 	cost      int
 	recorded  int // see Recorded
@@ -43,14 +42,18 @@ func (w *Walk) Err() error { return w.err }
 
 // open returns the branch or leaf that n is, at a depth in its trie.
 func (w *Walk) open(n *Node, depth int) *Node {
-	if n == nil || n.seen && n.room == w.arena {
+	if n == nil || w.hasOpened(n) {
 		return n
 	}
 	return w.openAnew(n, depth)
 }
 
+func (w *Walk) hasOpened(n *Node) bool { return n.seen && n.room == w.arena }
+
 func (w *Walk) openAnew(n *Node, depth int) *Node {
 	switch {
+	case n.kind == kindEditedRun:
+		return w.openEditedRun(n, depth)
 	case n.kind == kindStub && n.from == nil:
 		w.err = cmp.Or(w.err, ErrMissing)
 		return nil
@@ -65,7 +68,7 @@ func (w *Walk) openAnew(n *Node, depth int) *Node {
 		}
 		n = w.arena.copyOf(n)
 	}
-	if n.run.to == 0 { // skip has counted a run's branches
+	if n.run.to == 0 { // runTo has counted a run's branches
 		w.recorded += branchCost
 	}
 	if n.kind == kindStub {
@@ -85,10 +88,14 @@ func (w *Walk) Get(n *Node, tag format.Tag) *Node { return w.get(n, 0, tag) }
 
 func (w *Walk) get(n *Node, depth int, tag format.Tag) *Node {
 	for ; ; depth++ {
-		if w.recording && !w.editing {
-			n, depth = w.skip(n, depth, tag)
+		if n != nil && !w.hasOpened(n) {
+			var runs bool
+			if n, runs = w.runTo(n, depth, &tag); runs {
+				n, depth = n.child[0], int(n.run.to)-1
+				continue
+			}
+			n = w.open(n, depth)
 		}
-		n = w.open(n, depth)
 		if n == nil || n.IsLeaf() {
 			break
 		}
@@ -117,12 +124,18 @@ func (w *Walk) Value(leaf *Node) []byte {
 
 // Set returns the trie n with leaf under tag, or without the tag if leaf is nil.
 func (w *Walk) Set(n *Node, tag format.Tag, leaf *Node) *Node {
-	w.editing = true
 	w.cost += 2 * leafCost // a removal looks at a sibling too
 	return w.set(n, 0, &tag, leaf)
 }
 
 func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
+	if n != nil && leaf != nil && !w.hasOpened(n) { // a removal may take branches away
+		var runs bool
+		if n, runs = w.runTo(n, depth, tag); runs {
+			w.cost += (int(n.run.to) - depth) * branchCost
+			return n.withEnd(w.set(n.child[0], int(n.run.to), tag, leaf))
+		}
+	}
 	w.cost += branchCost
 	n = w.open(n, depth)
 	if n == nil || n.IsLeaf() && n.tag == *tag {

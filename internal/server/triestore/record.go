@@ -38,6 +38,21 @@ func side(tag *format.Tag, depth int) int { return int(tag[uint(depth)/8] >> (7 
 
 func putRef(link []byte, r ref) { *refWord(link) = uint64(r) }
 
+func putLink(link []byte, h *format.Hash, r ref) {
+	*linkHash(link) = *h
+	putRef(link, r)
+}
+
+// A step of a run is the link that it passes by, and the ref of the branch that has that link.
+func appendStep(steps, beside []byte, branch ref) []byte {
+	steps = binary.LittleEndian.AppendUint64(append(steps, beside[:hashBytes]...), uint64(linkRef(beside)))
+	return binary.LittleEndian.AppendUint64(steps, uint64(branch))
+}
+
+func stepRefs(step []byte) (beside, branch ref) {
+	return ref(binary.LittleEndian.Uint64(step[hashBytes:])), ref(binary.LittleEndian.Uint64(step[linkBytes:]))
+}
+
 func appendLeaf(pack []byte, tag format.Tag, value []byte) []byte {
 	return append(binary.AppendUvarint(append(pack, tag[:]...), uint64(len(value))), value...)
 }
