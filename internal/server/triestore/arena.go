@@ -29,6 +29,7 @@ type arena struct {
 	free     [][]uint64 // places, by class
 	fresh    [2]span    // for packs, and for directories, which every walk passes and so lie close together
 	branches rows
+	lanes    []lane
 	used     int // bytes in the blocks that are not free
 }
 
@@ -47,13 +48,16 @@ const leastBlock = 64
 // blockFor returns the class and the size of the block that holds a record.
 func blockFor(r ref) (class, size int) { return classOf(max(r.length(), leastBlock)) }
 
+// ref returns that of a record, without its place.
+func (a *arena) ref(form, length int) ref {
+	return ref(form)<<kindShift | ref(length)<<lengthShift | ref(a.number)<<arenaShift
+}
+
+// allocate is for packs and directories.
 func (a *arena) allocate(form, length int) ref {
-	r := ref(form)<<kindShift | ref(length)<<lengthShift | ref(a.number)<<arenaShift
+	r := a.ref(form, length)
 	class, size := blockFor(r)
 	a.used += size
-	if form == kindBranch {
-		return r | ref(a.branches.take(&a.chunks))
-	}
 	if class < len(a.free) && len(a.free[class]) > 0 {
 		last := len(a.free[class]) - 1
 		r, a.free[class] = r|ref(a.free[class][last]), a.free[class][:last]

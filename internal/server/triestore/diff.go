@@ -33,6 +33,37 @@ func (d *Differ) Roots(which int) [2]Trie {
 	return [2]Trie{d.versions[0].tops[which], d.versions[1].tops[which]}
 }
 
+// Warm brings into the cache those records of the arena in which the versions differ. Diff misses the cache at one
+// after another. Taking a whole level at a time lets the processor wait for them all at once. The result means nothing.
+func (d *Differ) Warm() (touched byte) {
+	level, next := make([][2]ref, 0, 256), make([][2]ref, 0, 256)
+	add := func(a, b []byte) {
+		if pair := [2]ref{linkRef(a), linkRef(b)}; pair[0] != pair[1] {
+			next = append(next, pair)
+		}
+	}
+	for which := range 2 {
+		if tops := d.Roots(which); tops[0].hash != tops[1].hash {
+			level = append(level, [2]ref{tops[0].ref, tops[1].ref})
+		}
+	}
+	for ; len(level) > 0; level, next = next, level[:0] {
+		for _, pair := range level {
+			touched += d.readers[0].touch(pair[0]) + d.readers[1].touch(pair[1])
+		}
+		for _, pair := range level {
+			if pair[0].kind() != pair[1].kind() || pair[0].isPack() || pair[0].isPaged() || pair[1].isPaged() {
+				continue
+			}
+			a, b := d.readers[0].record(pair[0], nil), d.readers[1].record(pair[1], nil)
+			for i := range pair[0].links() {
+				add(a[i*linkBytes:], b[i*linkBytes:])
+			}
+		}
+	}
+	return touched
+}
+
 // Diff visits, in order, each tag whose leaf differs between two tries: one of the earlier
 // version, and one of the later. visit must not keep the pointers, or call Diff.
 func (d *Differ) Diff(tries [2]Trie, visit func(before, after *Leaf)) {

@@ -158,5 +158,5 @@ func (f *Store) Start(roots [2]*merkle.Node) (*Version, error) {
 		}
 		f.image.blocks = union(f.image.blocks, f.spill.written)
 	}
-	return f.publish(roots, 0), nil
+	return f.publish(roots, 0, 1), nil
 }

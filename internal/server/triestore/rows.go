@@ -17,21 +17,28 @@ const (
 type rows struct {
 	free  []uint64 // a bit for each block, by row
 	ready []int    // the rows with enough of them, oldest first
-	row   int      // the one that is being filled,
-	left  uint64   // and what is left of it
 }
 
-func (s *rows) take(c *chunks) (place uint64) {
-	if s.left == 0 {
-		if len(s.ready) == 0 {
-			s.add(c.grow())
-		}
-		s.row, s.ready = s.ready[0], s.ready[1:]
-		s.left, s.free[s.row] = s.free[s.row], 0
+// A row is one that is being filled.
+type row struct {
+	start uint64 // its place
+	free  uint64 // a bit for each block
+}
+
+func (s *rows) take(c *chunks) row {
+	if len(s.ready) == 0 {
+		s.add(c.grow())
 	}
-	block := bits.TrailingZeros64(s.left)
-	s.left &= s.left - 1
-	return uint64(s.row/rowsPerChunk)*chunkBytes + uint64(s.row%rowsPerChunk*rowBytes+block*branchBytes)
+	i := s.ready[0]
+	r := row{uint64(i/rowsPerChunk)*chunkBytes + uint64(i%rowsPerChunk*rowBytes), s.free[i]}
+	s.ready, s.free[i] = s.ready[1:], 0
+	return r
+}
+
+func (r *row) take() (place uint64) {
+	block := bits.TrailingZeros64(r.free)
+	r.free &= r.free - 1
+	return r.start + uint64(block*branchBytes)
 }
 
 func (s *rows) add(chunk int) {

@@ -85,7 +85,7 @@ func (p pair) next(t *testing.T, f *Store, seed uint64) pair {
 		t.Fatalf("seed %d: the witness is\n%x, not\n%x (%v)", seed, got, want, w.Err())
 	}
 	plain.Release()
-	p = pair{f.Commit(&w, [2]*merkle.Node{root, p.Roots[1]}), edit(new(merkle.Walk), p.twin, seed)}
+	p = pair{f.Commit(&w, [2]*merkle.Node{root, p.Roots[1]}, 1+int(seed%4)), edit(new(merkle.Walk), p.twin, seed)}
 	if p.Roots[0].Hash() != p.twin.Hash() {
 		t.Fatalf("seed %d: the hash differs from the twin's", seed)
 	}
@@ -160,7 +160,7 @@ func TestLargeVersionsDoNotWaitBehindSmallOnes(t *testing.T) {
 		var w merkle.Walk
 		w.Record()
 		defer w.Release()
-		v = f.Commit(&w, [2]*merkle.Node{w.Set(v.Roots[0], format.Tag{}, merkle.Leaf(format.Tag{}, make([]byte, bytes))), v.Roots[1]})
+		v = f.Commit(&w, [2]*merkle.Node{w.Set(v.Roots[0], format.Tag{}, merkle.Leaf(format.Tag{}, make([]byte, bytes))), v.Roots[1]}, 1)
 	}
 	for range 5000 {
 		write(1)
@@ -268,11 +268,18 @@ func TestRowsAreReusedOnlyWhenEnoughIsFree(t *testing.T) {
 	var (
 		s rows
 		c chunks
+		r row
 	)
+	take := func() uint64 {
+		if r.free == 0 {
+			r = s.take(&c)
+		}
+		return r.take()
+	}
 	c.grow() // somebody else's
 	var places []uint64
 	for range rowsPerChunk * rowBranches {
-		places = append(places, s.take(&c))
+		places = append(places, take())
 	}
 	var want []uint64
 	for i := range enoughFree {
@@ -282,11 +289,11 @@ func TestRowsAreReusedOnlyWhenEnoughIsFree(t *testing.T) {
 		}
 	}
 	for _, place := range want {
-		if got := s.take(&c); got != place {
+		if got := take(); got != place {
 			t.Fatalf("got %d, not %d", got, place)
 		}
 	}
-	if got := s.take(&c); got != 2*chunkBytes {
+	if got := take(); got != 2*chunkBytes {
 		t.Errorf("got %d, not a new chunk", got)
 	}
 }

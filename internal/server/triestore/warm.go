@@ -8,10 +8,11 @@ import (
 
 // A probe is on its way down a path.
 type probe struct {
-	at    ref
-	hash  *format.Hash
-	path  format.Path
-	depth int
+	at      ref
+	hash    *format.Hash
+	path    format.Path
+	isExact bool // its last tag is not a name, which is most likely a file's
+	depth   int
 }
 
 const (
@@ -20,32 +21,52 @@ const (
 	prefetchers = 32
 )
 
-// Warm reads the records along some paths, and changes
+// Ways lead down from one of the roots: by the names in Paths, or to the leaves with Tags.
+type Ways struct {
+	Root  int
+	Paths []format.Path
+	Tags  []format.Tag
+}
+
+// next takes the first way, and reports false if there is none.
+func (ways *Ways) next(v *Version, p *probe) bool {
+	top := &v.tops[ways.Root]
+	switch {
+	case top.ref == 0:
+		return false
+	case len(ways.Paths) > 0:
+		*p, ways.Paths = probe{at: top.ref, hash: &top.hash, path: ways.Paths[0]}, ways.Paths[1:]
+	case len(ways.Tags) > 0:
+		*p, ways.Tags = probe{at: top.ref, hash: &top.hash, path: ways.Tags[:1], isExact: true}, ways.Tags[1:]
+	default:
+		return false
+	}
+	return true
+}
+
+// Warm reads the records along some ways, and changes
 // nothing. A walk misses the cache at one level after another; taking a step on
 // each of many paths in turn lets the processor wait for them all at once. The
 // result means nothing: it keeps the compiler from dropping the reads.
 //
 // It does the same for the disk, but does not wait for that.
-func (v *Version) Warm(root int, paths []format.Path) (touched byte) {
-	if v.Roots[root] == nil || !v.pin() {
+func (v *Version) Warm(ways ...Ways) (touched byte) {
+	if !v.pin() {
 		return 0
 	}
 	defer v.End()
 	var room [probes]probe
 	var cold []probe
-	top := &v.tops[root]
-	for going := room[:0]; len(going)+len(paths) > 0; {
-		for ; len(going) < probes && len(paths) > 0; paths = paths[1:] {
-			going = append(going, probe{at: top.ref, hash: &top.hash, path: paths[0]})
+	for going := room[:0]; len(going)+len(ways) > 0; {
+		for len(going) < probes && len(ways) > 0 {
+			if ways[0].next(v, &room[len(going)]) {
+				going = room[:len(going)+1]
+			} else {
+				ways = ways[1:]
+			}
 		}
 		for i := range going {
-			if at := going[i].at; !at.isPaged() {
-				record := v.arenas[at.arena()].record(at)
-				touched += record[0] + record[min(len(record)-1, branchBytes-wordBytes-1)] // not a ref: see replaceRef
-				if at.isPack() {
-					touched += record[len(record)/2] + record[len(record)-1]
-				}
-			}
+			touched += v.touch(going[i].at)
 		}
 		for i := len(going) - 1; i >= 0; i-- {
 			p := &going[i]
@@ -65,6 +86,22 @@ func (v *Version) Warm(root int, paths []format.Path) (touched byte) {
 	return touched
 }
 
+// touch reads a byte in each line of a record that is in an arena, or in the first few. None is of a ref: see replaceRef.
+func (s *storage) touch(r ref) (touched byte) {
+	const lineBytes, lines = 64, 8
+	if r == 0 || r.isPaged() {
+		return 0
+	}
+	record := s.arenas[r.arena()].record(r)
+	for at := 0; at < min(len(record), lines*lineBytes); at += lineBytes {
+		touched += record[at]
+	}
+	if r.kind() == kindBranch {
+		return touched + record[branchBytes-wordBytes-1]
+	}
+	return touched + record[len(record)-1]
+}
+
 // step goes down one level from its record, if there is one.
 func (p *probe) step(link []byte) bool {
 	if p.at.isPack() || len(p.path) == 0 {
@@ -74,7 +111,7 @@ func (p *probe) step(link []byte) bool {
 		p.path, p.depth = p.path[1:], 0
 	} else {
 		tag := p.path[0]
-		if len(p.path) == 1 { // most likely
+		if len(p.path) == 1 && !p.isExact {
 			tag = tag.File()
 		}
 		link = link[side(&tag, p.depth)*linkBytes:]

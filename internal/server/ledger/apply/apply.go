@@ -7,13 +7,13 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
-	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/ledger/tip"
 	"forkguard.dev/forkguard/internal/server/ledger/tree"
+	"forkguard.dev/forkguard/internal/server/triestore"
 )
 
 // A Writer is all that changes a ledger's tip. Only one goroutine may apply.
@@ -22,8 +22,12 @@ type Writer struct {
 	history *tip.History
 	tree    *tree.Tree
 
-	applying sync.Mutex // held for the whole of an entry, so that a checkpoint finds the owners at its tip
-	owners   pinOwners
+	applying       sync.Mutex // held for the whole of an entry, so that a checkpoint finds the owners at its tip
+	owners         pinOwners
+	demand         replayDemand
+	finishLastWalk func()        // returns once that has been released
+	paths          []format.Path // room for prepare
+	records        []format.Tag
 }
 
 // NewWriter returns one that adds to a history, and keeps the states in a tree.
@@ -112,9 +116,7 @@ func (wr *Writer) BetweenEntries(do func(owners epoch.PinTable)) {
 // epochBuilder is an epoch in the making.
 type epochBuilder struct {
 	*epoch.Epoch
-	history *tip.History
-	tree    *tree.Tree
-	owners  *pinOwners
+	writer  *Writer
 	before  *epoch.Epoch
 	pinning bool // the form of its header
 	walk    merkle.Walk
@@ -126,7 +128,7 @@ type epochBuilder struct {
 // begin starts the epoch after before. unpublished are those up to it that the
 // ledger does not hold yet.
 func (wr *Writer) begin(before *epoch.Epoch, unpublished []*epoch.Epoch, pinning bool) *epochBuilder {
-	b := &epochBuilder{Epoch: new(epoch.Epoch), history: wr.history, tree: wr.tree, owners: &wr.owners, before: before, pinning: pinning}
+	b := &epochBuilder{Epoch: new(epoch.Epoch), writer: wr, before: before, pinning: pinning}
 	b.walk.Record()
 	b.apply = before.State.Begin(&b.walk, &before.Header, func() format.Head {
 		line := wr.history.Frontier(before.Size() - uint64(len(unpublished)))
@@ -139,19 +141,24 @@ func (wr *Writer) begin(before *epoch.Epoch, unpublished []*epoch.Epoch, pinning
 }
 
 // prepare makes room for the items, and brings into the cache what their first
-// changes will look at.
+// structures will look at.
 func (b *epochBuilder) prepare(items []epoch.Item) {
-	var room [128]format.Path
-	paths, count, most := room[:0], 0, len(room)
-	if b.tree.PageStats().Bytes > 0 { // any of them may need the disk
+	const inCache = 256
+	most := inCache
+	if b.writer.tree.PageStats().Bytes > 0 { // any of them may need the disk
 		most = epochWeight
 	}
+	paths, records, count := b.writer.paths[:0], b.writer.records[:0], 0
 	for i := range items {
 		count += len(items[i].Entries)
-		for j := range items[i].Entries {
-			changes := items[i].Entries[j].Structure.Update.Changes
-			for k := 0; k < len(changes) && len(paths) < most; k++ {
-				paths = append(paths, changes[k].Path)
+		for j := 0; j < len(items[i].Entries) && len(paths) < most && len(records) < most; j++ {
+			s := &items[i].Entries[j].Structure
+			records = append(records, state.DeviceTag(s.Device))
+			for k := 0; k < len(s.Update.Changes) && len(paths) < most; k++ {
+				c := &s.Update.Changes[k]
+				if paths = append(paths, c.Path); c.Action.HasTo() {
+					paths = append(paths, c.To)
+				}
 			}
 		}
 	}
@@ -159,9 +166,11 @@ func (b *epochBuilder) prepare(items []epoch.Item) {
 	b.Counted = slices.Grow(b.Counted, count)
 	b.Costs = slices.Grow(b.Costs, count)
 	b.Bytes = slices.Grow(b.Bytes, count)
-	if len(paths) > 1 {
-		b.before.Version.Warm(layers.FilesRoot, paths)
+	if len(paths)+len(records) > 1 {
+		b.before.Version.Warm(triestore.Ways{Root: layers.FilesRoot, Paths: paths}, triestore.Ways{Root: layers.RegistryRoot, Tags: records})
 	}
+	clear(paths)
+	b.writer.paths, b.writer.records = paths, records
 }
 
 // fullFor reports whether a structure must begin another epoch.
@@ -211,15 +220,11 @@ func (b *epochBuilder) keepGrants(grants []format.Grant) {
 
 // end finishes the epoch. Only the last one of an entry is given its items, and so has tickets.
 func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
-	defer b.walk.Release()
-	e, history, before := b.Epoch, b.history, b.before.View()
-	version := before.Version
+	defer b.finishWalk()
+	e, tree, version := b.Epoch, b.writer.tree, b.before.Version
 	awaitEnding := b.prepareEnding(items, horizon)
-	if len(e.Counted) > 0 && !b.tree.Halted() {
-		if history.Witnesses.Wants(e) && b.stray <= tip.MaxStrayBytes {
-			history.Witnesses.Add(before.Header.Number+1, before.Witness(&b.walk))
-		}
-		version = b.tree.Tries.Commit(&b.walk, [2]*merkle.Node{b.apply.Files, b.apply.Registry})
+	if len(e.Counted) > 0 && !tree.Halted() {
+		version = tree.Tries.Commit(&b.walk, [2]*merkle.Node{b.apply.Files, b.apply.Registry}, lanesFor(e.Weight))
 	}
 	ending := awaitEnding()
 	if b.pinning {
@@ -231,9 +236,6 @@ func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
 	e.State, e.Raised = new(b.apply.State), b.apply.Raised
 	e.Amendments = b.apply.Amendments
 	e.SetVersion(version)
-	if len(e.Counted)+len(e.Pins.Releases) > 0 {
-		e.Replay = sync.OnceValues(func() (*proof.Epoch, error) { return history.ReplayOf(before, e) })
-	}
 	return e
 }
 
@@ -251,7 +253,7 @@ func (wr *Writer) Prefetch(s *format.Structure) {
 	for i := range paths {
 		paths[i] = s.Update.Changes[i].Path
 	}
-	tip.Version.Warm(layers.FilesRoot, paths)
+	tip.Version.Warm(triestore.Ways{Root: layers.FilesRoot, Paths: paths})
 	tip.Device(s.Device)
 	if tip.Header.Holders > 0 {
 		tip.BlockingHolds(s)

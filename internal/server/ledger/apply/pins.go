@@ -122,25 +122,27 @@ func (b *epochBuilder) release(r *format.Release) {
 	}
 }
 
-// An epoch of this many structures takes long enough over its tree for another goroutine to see to the rest.
-const parallelEndFrom = 32
-
 // prepareEnding begins that part of an epoch's end which does not touch the tree, and returns what waits for it.
 func (b *epochBuilder) prepareEnding(items []epoch.Item, horizon uint64) func() state.Ending {
-	prepare := sync.OnceValue(func() (ending state.Ending) {
+	var ending state.Ending
+	awaitPins := b.inLane(func() {
 		ending.Base = b.takeTickets(items, horizon)
 		ending.Tickets = b.Tickets.Root()
 		if b.pinning {
-			ending.Adds, ending.Drops = b.owners.advance(b.before, b.apply, b.Pinned)
+			ending.Adds, ending.Drops = b.writer.owners.advance(b.before, b.apply, b.Pinned)
+		}
+	})
+	awaitHashes := b.inLane(func() {
+		if b.pinning {
 			b.apply.Vector.Hash() // the pages keep their hashes
 			b.apply.Tally.Seen.Hash()
 		}
-		return ending
 	})
-	if len(b.Counted) >= parallelEndFrom {
-		go prepare()
+	return func() state.Ending {
+		awaitHashes()
+		awaitPins()
+		return ending
 	}
-	return prepare
 }
 
 // takeTickets notes what the items say of their tickets, and returns the epoch's base.

@@ -308,7 +308,7 @@ func (f *fetcher) saveReplayed(second *tree.Tree, from *epoch.Epoch, epochs []*e
 	defer b.Close()
 	to := epochs[len(epochs)-1]
 	b.PutPlaces(epochs, to.Size())
-	if err := b.PutUndo(from, epochs); err != nil {
+	if err := b.BeginUndo(from, epochs)(); err != nil {
 		return err
 	}
 	if to.Size() < next {

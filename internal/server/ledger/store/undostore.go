@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -27,16 +28,27 @@ const (
 // undoPageBytes is small, since a reader of one directory unpacks a whole page.
 const undoPageBytes = 16 << 10
 
-// PutUndo adds the log of epochs that are in the tries, and end in a checkpoint.
-func (b *Batch) PutUndo(from *epoch.Epoch, epochs []*epoch.Epoch) error {
+// BeginUndo starts to make the log of epochs that are in the tries, and end in a checkpoint. That takes as long as all
+// else of the checkpoint, so it has a goroutine of its own. put must be called: it waits for the log, and adds it.
+func (b *Batch) BeginUndo(from *epoch.Epoch, epochs []*epoch.Epoch) (put func() error) {
 	if len(epochs) == 0 {
-		return nil
+		return func() error { return nil }
 	}
-	u, err := undo.OfVersions(from, epochs)
-	if err == nil {
-		b.PutUndoLog(u, epoch.Span{From: from.Size(), To: epochs[len(epochs)-1].Size()})
+	made := sync.OnceValues(func() (*undo.Log, error) {
+		u, err := undo.OfVersions(from, epochs)
+		if err == nil {
+			u.Sort()
+		}
+		return u, err
+	})
+	go made()
+	return func() error {
+		u, err := made()
+		if err == nil {
+			b.PutUndoLog(u, epoch.Span{From: from.Size(), To: epochs[len(epochs)-1].Size()})
+		}
+		return err
 	}
-	return err
 }
 
 // PutUndoLog adds that of the epochs between two checkpoints.

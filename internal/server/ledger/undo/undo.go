@@ -257,6 +257,7 @@ func OfVersions(before *epoch.Epoch, epochs []*epoch.Epoch) (*Log, error) {
 			if differ, err = triestore.NewDiffer(before.Version, e.Version); err != nil {
 				return nil, err
 			}
+			differ.Warm()
 			d.addEpoch(e, [2]format.Vector{before.State.Vector, e.State.Vector}, differ.Roots(layers.FilesRoot), differ.Roots(layers.RegistryRoot))
 			differ.End()
 			if err := differ.Err(); err != nil {

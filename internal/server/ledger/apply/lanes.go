@@ -1,0 +1,33 @@
+package apply
+
+import (
+	"runtime"
+	"sync"
+)
+
+// One goroutine decides what each structure does, in the log's order, with the very code that a voucher runs. All
+// else of a large epoch is shared among lanes: hashing and storing the tries, the pins, the vector and the witness.
+// So no result, cost or header can depend on how many lanes a node has.
+const (
+	// lanesFrom is the weight of an epoch that takes longer to finish than other goroutines take to start.
+	lanesFrom = 24
+	maxLanes  = 4
+)
+
+// lanesFor returns how many store an epoch of some weight.
+func lanesFor(weight int) int {
+	if weight < lanesFrom {
+		return 1
+	}
+	return min(maxLanes, runtime.GOMAXPROCS(0))
+}
+
+// inLane starts some work of the epoch, if that has lanes, and returns what waits for it. Whoever
+// waits does the work itself unless it has begun.
+func (b *epochBuilder) inLane(work func()) (wait func()) {
+	wait = sync.OnceFunc(work)
+	if lanesFor(b.Weight) > 1 {
+		go wait()
+	}
+	return wait
+}

@@ -1,0 +1,100 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
+	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
+)
+
+// A specification applies epochs on one goroutine, to tries of plain nodes, and as a voucher too.
+type specification struct {
+	t       *testing.T
+	ledger  *ledger.Ledger
+	state   state.State
+	header  format.Header
+	voucher verify.Replayer
+	results map[format.Status]int
+}
+
+// apply has the ledger apply an entry, and holds each epoch against its own. The costs decide where epochs end.
+func (s *specification) apply(items []epoch.Item) {
+	for _, e := range s.ledger.Writer.Apply(s.ledger.History.Tip().Size(), items) {
+		var w merkle.Walk
+		b := s.state.Begin(&w, &s.header, func() format.Head { return s.ledger.History.Head(e.Header.Number) })
+		for i := range e.Counted {
+			n, before := &e.Counted[i], w.Cost()
+			result, err := b.Apply(&n.Structure, n.Structure.Hash(), n.Structure.Redacted)
+			if cost := w.Cost() - before + state.StructureSize(&n.Structure); err != nil || result != n.Result || cost != e.Costs[i] {
+				s.t.Fatalf("structure %d of epoch %d: %v for %d, and not %v for %d (%v)", i, e.Header.Number, n.Result, e.Costs[i], result, cost, err)
+			}
+			s.results[result.Status]++
+		}
+		if s.header, _ = b.EndAs(&e.Header, &e.Pins); s.header != e.Header {
+			s.t.Fatalf("the header is\n%+v, and not\n%+v", e.Header, s.header)
+		}
+		s.state = b.State
+		if err := s.voucher.Replay(fx.Must(s.ledger.Past.Replay(e.Header.Number))); err != nil {
+			s.t.Fatalf("epoch %d: %v", e.Header.Number, err)
+		}
+	}
+}
+
+func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
+	skip.Slow(t)
+	owners := make([]format.UserID, 200)
+	for i := range owners {
+		owners[i] = format.UserID(i / 2)
+	}
+	team := fx.NewPresentTeam(owners...)
+	for seed := range seeded.Seeds(t, 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(seed, 0))
+			o := store.Options{Dir: "ledger", FS: vfs.NewMem(), TreeMemory: []int{256 << 10, 1 << 30}[seed%2]}
+			l := fx.Must(ledger.Open(o, &team.Genesis))
+			defer func() { l.Close() }()
+			genesis := state.Genesis(team.Policy)
+			s := &specification{t, l, state.State{Policy: team.Policy}, genesis, verify.Replayer{Header: genesis, Policy: team.Policy}, map[format.Status]int{}}
+
+			dirs := []string{"hot", "a", "a/a", "a/b", "a/b/a", "a/b/a/a", "b", "b/a"}
+			var mkdirs []format.Change
+			for _, dir := range dirs {
+				mkdirs = append(mkdirs, fx.Do(format.MakeDir, dir))
+			}
+			s.apply([]epoch.Item{{Entries: []epoch.Entry{{Structure: team.Client(0).SignCounted(fx.Update(team.Policy, mkdirs...)).Structure}}}})
+			file := func() format.Path {
+				uneven := func(n int) int { return int(float64(n) * math.Pow(r.Float64(), 3)) }
+				return append(fx.Path(dirs[uneven(len(dirs))]), tagOf(uneven(2000)))
+			}
+			m := newMix(l, team, r, file, fx.Path("a/b"), s.apply)
+			for range 120 {
+				s.apply(m.entry(1+r.IntN(1<<r.IntN(10)), r.IntN(100), 1+r.IntN(4)))
+				if r.IntN(8) == 0 {
+					fx.Must(0, l.Saver.Checkpoint(nothing))
+				}
+			}
+			for _, status := range []format.Status{format.OK, format.Exists, format.NotFound, format.Leased, format.OverQuota} {
+				if s.results[status] == 0 {
+					t.Errorf("no result was %q: %v", status, s.results)
+				}
+			}
+			fx.Must(0, l.Saver.Checkpoint(nothing))
+			l.Close()
+			l = fx.Must(ledger.Open(o, &team.Genesis)) // which checks all that was stored against the header
+		})
+	}
+}
