@@ -76,13 +76,19 @@ func (p Pins) Hash() Hash { return p.tree.hash() }
 
 // After returns the tally after an epoch with pins, which follows the head before.
 func (t Tally) After(before Head, counted []Counted, c *PinChanges) Tally {
+	var run Run
+	see := func(d DeviceID, size uint64) {
+		if size > t.Seen.At(d) {
+			run.See(&t.Seen, d, size)
+		}
+	}
 	for i := range counted {
 		if s := &counted[i].Structure; s.Job == nil {
-			t.Seen = t.Seen.Raise(s.Device, s.View.Size)
+			see(s.Device, s.View.Size)
 		}
 	}
 	for i := range c.Releases {
-		t.Seen = t.Seen.Raise(c.Releases[i].Device, c.Releases[i].View.Size)
+		see(c.Releases[i].Device, c.Releases[i].View.Size)
 	}
 	if c.Adds {
 		t.Pins = t.Pins.With(before)

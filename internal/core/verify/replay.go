@@ -36,8 +36,8 @@ type Replayer struct {
 type Async func(check func() bool) (wait func() bool)
 
 // signaturesPerCheck is enough to gain from a batch, and few enough to share
-// a large epoch's among cores.
-const signaturesPerCheck = 24
+// a large epoch's among cores. Beyond maxChecks, the batches grow, which costs less.
+const signaturesPerCheck, maxChecks = 24, 12
 
 func (r *Replayer) history() format.Frontier {
 	line := r.Before.Clone()
@@ -70,15 +70,12 @@ func (r *Replayer) replayAll(epochs []proof.Epoch) (right int, err error) {
 
 // replayTogether moves past all of some epochs, or none. Their signatures, which are most of the work, are checked meanwhile.
 func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
-	hashes := make([][]format.Hash, len(epochs))
+	hashed := r.Async.hashAll(epochs)
 	var signatures []signature
-	for i := range epochs {
-		e := &epochs[i]
-		hashes[i] = make([]format.Hash, len(e.Counted))
+	for _, e := range hashed {
 		for j := range e.Counted {
 			s := &e.Counted[j].Structure
-			hashes[i][j] = s.Hash()
-			signatures = append(signatures, signature{s.Device, s.Job, hashes[i][j], &s.Signature})
+			signatures = append(signatures, signature{s.Device, s.Job, e.hashes[j], &s.Signature})
 		}
 		for j := range e.Pins.Releases {
 			release := &e.Pins.Releases[j]
@@ -88,7 +85,7 @@ func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 	known, unknown := batchOf(signatures, r.Policy)
 	areSigned := r.Async.checkAll(known)
 	next := *r
-	if err := next.applyEach(epochs, hashes); err != nil {
+	if err := next.applyEach(hashed); err != nil {
 		return err
 	}
 	// A device's key never changes, but these epochs may have enrolled it.
@@ -96,15 +93,6 @@ func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 		return falseEpoch("it holds a structure or a release that its device did not sign")
 	}
 	*r = next
-	return nil
-}
-
-func (r *Replayer) applyEach(epochs []proof.Epoch, hashes [][]format.Hash) error {
-	for i := range epochs {
-		if err := r.apply(&epochs[i], hashes[i]); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
@@ -200,7 +188,7 @@ func (start Async) checkAll(batch format.SignatureBatch) func() bool {
 		return batch.Valid
 	}
 	var waits []func() bool
-	parts := max(len(batch)/signaturesPerCheck, 1)
+	parts := min(max(len(batch)/signaturesPerCheck, 1), maxChecks)
 	for part := range slices.Chunk(batch, (len(batch)+parts-1)/parts) {
 		waits = append(waits, start(part.Valid))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
@@ -27,6 +28,7 @@ type specification struct {
 	state   state.State
 	header  format.Header
 	voucher verify.Replayer
+	replays []proof.Epoch // that it has yet to replay
 	results map[format.Status]int
 }
 
@@ -47,10 +49,24 @@ func (s *specification) apply(items []epoch.Item) {
 			s.t.Fatalf("the header is\n%+v, and not\n%+v", e.Header, s.header)
 		}
 		s.state = b.State
-		if err := s.voucher.Replay(fx.Must(s.ledger.Past.Replay(e.Header.Number))); err != nil {
-			s.t.Fatalf("epoch %d: %v", e.Header.Number, err)
-		}
+		s.replays = append(s.replays, *fx.Must(s.ledger.Past.Replay(e.Header.Number)))
 	}
+}
+
+// vouch replays side by side.
+func (s *specification) vouch() {
+	history, size := s.ledger.History, s.header.Size()
+	head := format.Checkpoint{Before: history.Frontier(size - 1), Header: s.header}
+	if err := s.voucher.Audit(s.replays, history.ConsistencyProof(size, size), &head); err != nil {
+		s.t.Fatal(err)
+	}
+	s.replays = nil
+}
+
+func inBackground(check func() bool) (wait func() bool) {
+	outcome := make(chan bool, 1)
+	go func() { outcome <- check() }()
+	return func() bool { return <-outcome }
 }
 
 func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
@@ -68,7 +84,8 @@ func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
 			l := fx.Must(ledger.Open(o, &team.Genesis))
 			defer func() { l.Close() }()
 			genesis := state.Genesis(team.Policy)
-			s := &specification{t, l, state.State{Policy: team.Policy}, genesis, verify.Replayer{Header: genesis, Policy: team.Policy}, map[format.Status]int{}}
+			s := &specification{t: t, ledger: l, state: state.State{Policy: team.Policy}, header: genesis, results: map[format.Status]int{}}
+			s.voucher = verify.Replayer{Header: genesis, Policy: team.Policy, Async: inBackground}
 
 			dirs := []string{"hot", "a", "a/a", "a/b", "a/b/a", "a/b/a/a", "b", "b/a"}
 			var mkdirs []format.Change
@@ -81,9 +98,10 @@ func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
 				return append(fx.Path(dirs[uneven(len(dirs))]), tagOf(uneven(2000)))
 			}
 			m := newMix(l, team, r, file, fx.Path("a/b"), s.apply)
-			for range 120 {
+			for i := range 120 {
 				s.apply(m.entry(1+r.IntN(1<<r.IntN(10)), r.IntN(100), 1+r.IntN(4)))
-				if r.IntN(8) == 0 {
+				if r.IntN(8) == 0 || i == 119 {
+					s.vouch()
 					fx.Must(0, l.Saver.Checkpoint(nothing))
 				}
 			}
@@ -92,7 +110,6 @@ func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
 					t.Errorf("no result was %q: %v", status, s.results)
 				}
 			}
-			fx.Must(0, l.Saver.Checkpoint(nothing))
 			l.Close()
 			l = fx.Must(ledger.Open(o, &team.Genesis)) // which checks all that was stored against the header
 		})

@@ -198,11 +198,7 @@ func BenchmarkVoucher(b *testing.B) {
 	tip := s.History.Tip()
 	start := verify.Replayer{
 		Before: s.History.Frontier(tip.Header.Number), Header: tip.Header, Policy: tip.State.Policy, Vector: tip.State.Vector, Tally: tip.State.Tally,
-		Async: func(check func() bool) func() bool {
-			outcome := make(chan bool, 1)
-			go func() { outcome <- check() }()
-			return func() bool { return <-outcome }
-		},
+		Async: inBackground,
 	}
 	var epochs []proof.Epoch
 	updates := 0
