@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -177,6 +178,9 @@ func translateClass(token string) (string, error) {
 
 // Match reports whether an entry is excluded, given its path from the top of the tree. The caller looks at nothing below one that is.
 func (all Patterns) Match(relative string, isDir bool) bool {
+	if name := filepath.Base(relative); strings.HasPrefix(name, ".") && fold(name) == SyncCorner {
+		return true
+	}
 	if len(all) == 0 {
 		return false
 	}

@@ -3,8 +3,11 @@ package durable
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"syscall"
 )
 
 // WriteFile replaces the file at path with one that only its owner can read.
@@ -57,4 +60,20 @@ func SyncDir(path string) error {
 		return err
 	}
 	return cmp.Or(dir.Sync(), dir.Close())
+}
+
+// SyncDirIn is SyncDir for a folder of the user's, whose disk may not offer that.
+func SyncDirIn(root *os.Root, name string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	dir, err := root.Open(name)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := dir.Sync(); !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	return nil
 }

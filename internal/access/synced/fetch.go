@@ -1,0 +1,197 @@
+package synced
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"syscall"
+	"time"
+
+	"forkguard.dev/forkguard/internal/access/synced/plan"
+	"forkguard.dev/forkguard/internal/sys/renames"
+)
+
+var (
+	errSameName = errors.New("this disk cannot tell its name from that of another entry, or one has just been made there")
+	errChanging = errors.New("it keeps changing")
+)
+
+// A placement is a step on the local side that is ready to be done by a rename.
+type placement struct {
+	*plan.Step
+	*swap
+}
+
+// fetch carries out steps on the local side, in their order but for the copies.
+func (r *round) fetch(ctx context.Context, steps []*plan.Step) {
+	inBatches(func(queue chan<- placement) {
+		isNew := map[string]bool{} // of directories
+		for _, s := range steps {
+			switch {
+			case s.Op == plan.Remove:
+				queue <- placement{s, &swap{slot: rand.Text(), path: s.Path, old: s.Entry.Now[plan.Local]}}
+			case !r.mayTry(s):
+			case s.Op == plan.Mkdir:
+				if r.isTaken(s) {
+					continue
+				}
+				isNew[s.Path] = true
+				staged := &swap{slot: rand.Text(), path: s.Path, agreed: plan.Dirs}
+				err := r.onDisk(func() error { return r.root.Mkdir(staged.name(), r.dirMode(r.saved.info(s.Entry))) })
+				if r.fail(s, r.explain(s.Path, err)); err == nil {
+					queue <- placement{s, staged}
+				}
+			case !isNew[path.Dir(s.Path)] && r.isTaken(s):
+			default:
+				r.walk.File(s.Entry.Now[plan.Saved].Mark.Size, func() error {
+					staged, err := r.stage(ctx, s)
+					if r.fail(s, err); err == nil {
+						queue <- placement{s, staged}
+					}
+					return nil
+				})
+			}
+		}
+		r.walk.Wait()
+	}, func(batch []placement) { r.onDisk(func() error { r.place(batch); return nil }) })
+}
+
+// isTaken fails a step for a new name that the disk has already, so that no run fetches what cannot be placed.
+func (r *round) isTaken(s *plan.Step) bool {
+	if s.Op == plan.Copy && s.Entry.Now[plan.Local].Kind.IsLeaf() {
+		return false
+	}
+	isTaken := r.onDisk(func() error { _, err := r.root.Lstat(s.Path); return err }) == nil
+	if isTaken {
+		r.fail(s, r.ifTaken(s.Path, fs.ErrExist))
+	}
+	return isTaken
+}
+
+// ifTaken makes a race of the errors which show that a name, or its directory, is not as it was scanned.
+func (r *round) ifTaken(name string, err error) error {
+	switch {
+	case errors.Is(err, syscall.ENOTDIR), errors.Is(err, fs.ErrNotExist):
+		return raced{r.explain(name, err)}
+	case errors.Is(err, fs.ErrExist):
+		return raced{fmt.Errorf("%s: %w", r.local(name), errSameName)}
+	}
+	return r.explain(name, err)
+}
+
+// stage writes the saved version into the corner.
+func (r *round) stage(ctx context.Context, s *plan.Step) (*swap, error) {
+	staged := &swap{slot: rand.Text(), path: s.Path}
+	if old := s.Entry.Now[plan.Local]; old.Kind.IsLeaf() {
+		staged.old = old
+	}
+	info := *r.saved.info(s.Entry)
+	if s.KeepsMode {
+		info.Mode = staged.old.Mode
+	}
+	info.Mode |= 0o400 // or it could never be compared
+	if err := r.folder.Stage(ctx, staged.name(), s.Path, info); err != nil {
+		return nil, err
+	}
+	made, err := r.read(staged.name())
+	staged.agreed = s.Outcome(s.Entry.Now[plan.Saved], made)
+	return staged, r.explain(s.Path, err)
+}
+
+func (r *round) place(batch []placement) {
+	var swaps []*swap
+	for _, p := range batch {
+		swaps = append(swaps, p.swap)
+	}
+	isNoted, err := false, r.walk.Context().Err()
+	if err == nil {
+		isNoted, err = r.record.swapping(swaps)
+	}
+	if err != nil {
+		r.walk.Fail(err)
+		for _, s := range swaps {
+			if !isNoted { // They may be what fills the disk.
+				r.root.Remove(s.name())
+			}
+		}
+		return
+	}
+	for _, p := range batch {
+		if r.mayTry(p.Step) {
+			r.fail(p.Step, r.placeOne(p))
+		}
+	}
+}
+
+func (r *round) placeOne(p placement) (err error) {
+	if err := r.checkAlarm(); err != nil {
+		return err
+	}
+	if p.old.Kind != plan.None {
+		if err := r.checkUnchanged(p.swap); err != nil {
+			return err
+		}
+	}
+	r.reached("place")
+	began := time.Now()
+	switch {
+	case p.Op == plan.Remove:
+		err = r.root.Rename(p.Path, p.spare())
+	case p.old.Kind == plan.None:
+		err = renames.NoReplace(r.root, p.name(), p.Path)
+	default:
+		err = renames.Replace(r.root, p.name(), p.Path, p.spare())
+	}
+	r.reached("placed")
+	r.record.touch(p.Path)
+	if err != nil {
+		if r.isHalfDone(p.swap) {
+			r.record.agree(p.Path, p.Entry, plan.Pair{})
+		}
+		return r.ifTaken(p.Path, err)
+	}
+	agreed := p.agreed
+	if agreed[plan.Local].Kind == plan.File {
+		agreed[plan.Local].Mark = r.markAfterRename(p.Path, agreed[plan.Local].Mark, began)
+	}
+	r.report(p.Step)
+	r.record.swapped(p.Path, p.Entry, agreed)
+	return nil
+}
+
+// checkUnchanged spares most edits that are made during a run the way through the corner.
+func (r *round) checkUnchanged(s *swap) error {
+	info, err := r.root.Lstat(s.path)
+	if err != nil {
+		return r.ifTaken(s.path, err)
+	}
+	was := s.old.Mark
+	was.Flag, was.ChangeTime = false, 0 // which the removal of another name moves
+	now := fileState(info).Mark
+	now.ChangeTime = 0
+	isFilled := info.IsDir() && !r.isEmptyDir(s.path)
+	if isFilled || info.Mode().Type() != kindModes[s.old.Kind] || s.old.Kind == plan.File && now != was {
+		return raced{fmt.Errorf("%s: %w", r.local(s.path), errChanging)}
+	}
+	return r.folder.CheckReplaceable(s.path)
+}
+
+// markAfterRename returns the Mark of a file that has just got its name. It has the Flag if somebody may have written to it since.
+func (r *round) markAfterRename(name string, staged plan.Mark, since time.Time) plan.Mark {
+	staged.Flag = true
+	info, err := r.root.Lstat(name)
+	if err != nil {
+		return staged
+	}
+	now := fileState(info).Mark
+	if now.Size != staged.Size || now.ModTime != staged.ModTime {
+		return staged
+	}
+	now.Flag = isInTick(now.ModTime, since)
+	return now
+}
+
+func timeOf(m plan.Mark) time.Time { return time.Unix(0, m.ModTime) }

@@ -1,0 +1,330 @@
+package synced
+
+import (
+	"cmp"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/access/synced/plan"
+	"forkguard.dev/forkguard/internal/sys/durable"
+)
+
+// A record is what both sides have agreed on, and what is being done about it.
+//
+// Its file is a row of frames, each sealed under the device's key, so that no colleague can plant one. The first holds the whole
+// tree. The others hold notes, of which those about an update or a swap are on disk before that begins. Each round ends by writing the file anew.
+type record struct {
+	root *os.Root
+	box  cipher.AEAD
+
+	isNew      bool
+	path       string // of the saved directory
+	generation uint32
+	top        *plan.Entry
+	swaps      map[string]*swap // by slot, for as long as they may have files in the corner
+
+	mu      sync.Mutex
+	isDirty bool            // the first frame is not all there is to know
+	notes   encoder         // that are not in the file yet
+	touched map[string]bool // the local directories whose names may not be on disk yet
+	file    *os.File        // for appending, or nil
+}
+
+// recordFormat opens the first frame.
+const recordFormat = 1
+
+// The kinds of notes.
+const (
+	noteAgreed = iota
+	noteSending
+	noteSwapping
+)
+
+// frameContext keeps other things that the device has sealed from passing for a frame.
+var frameContext = []byte("synced folder")
+
+// readRecord leaves a new record if the folder has none that this device can read.
+func (r *run) readRecord() error {
+	box, err := r.client.HomeCipher()
+	if err != nil {
+		return err
+	}
+	r.record = &record{root: r.root, box: box, isNew: true, swaps: map[string]*swap{}, touched: map[string]bool{}}
+	var data []byte
+	if r.root != nil {
+		if data, err = r.root.ReadFile(recordFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return r.explain(recordFile, err)
+		}
+	}
+	first, rest := r.record.unseal(data)
+	if first == nil {
+		if data != nil {
+			r.Say(r.local(recordFile) + " is damaged or another device's, so nothing is deleted, and both versions are kept of each file that differs")
+		}
+		return nil
+	}
+	if format := first.number(); format != recordFormat {
+		return fmt.Errorf("%s has format %d, which is a later release's", r.local(recordFile), format)
+	}
+	r.record.decode(first)
+	r.record.isDirty = len(rest) > 0
+	for notes, rest := r.record.unseal(rest); notes != nil; notes, rest = r.record.unseal(rest) {
+		if err := r.replay(notes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unseal returns nil for a frame that is torn or foreign.
+func (r *record) unseal(data []byte) (frame *decoder, rest []byte) {
+	length, n := binary.Uvarint(data)
+	if n <= 0 || length > uint64(len(data)-n) {
+		return nil, nil
+	}
+	sealed, rest := data[n:][:length], data[n:][length:]
+	plain, err := r.box.Open(nil, nil, sealed, frameContext)
+	if err != nil {
+		return nil, nil
+	}
+	return &decoder{plain}, rest
+}
+
+func (r *record) seal(plain []byte) []byte {
+	return r.box.Seal(binary.AppendUvarint(nil, uint64(len(plain)+r.box.Overhead())), nil, plain, frameContext)
+}
+
+func (r *record) decode(d *decoder) {
+	r.isNew, r.path, r.generation = false, d.text(), uint32(d.number())
+	for range d.number() {
+		s := d.swap()
+		r.swaps[s.slot] = s
+	}
+	r.top = new(plan.Entry)
+	d.entry(r.top)
+}
+
+func (r *run) replay(notes *decoder) error {
+	for len(notes.rest) > 0 {
+		switch notes.number() {
+		case noteAgreed:
+			r.record.reach(notes.text()).Agree(notes.pair())
+		case noteSending:
+			r.record.reach(notes.text()).Sent = new(notes.pair())
+		case noteSwapping:
+			s := notes.swap()
+			r.record.swaps[s.slot] = s
+			e := r.record.reach(s.path)
+			agreed, err := r.outcome(s, e.Agreed)
+			if err != nil {
+				return err
+			}
+			e.Agree(agreed)
+		}
+	}
+	return nil
+}
+
+// reach returns the entry at a path, and has the directories above it listed again.
+func (r *record) reach(name string) *plan.Entry {
+	e := r.top
+	for part := range strings.SplitSeq(name, "/") {
+		e.Agreed[plan.Saved].Mark.Flag = false
+		e = e.Ensure(part)[0]
+	}
+	return e
+}
+
+// restart forgets the agreement.
+func (r *record) restart(top string, generation uint32) {
+	r.path, r.generation, r.top, r.isDirty = top, generation, &plan.Entry{Agreed: plan.Dirs}, true
+}
+
+// agree changes the agreement on an entry. That reaches the disk with the next thing that has to.
+func (r *record) agree(name string, e *plan.Entry, agreed plan.Pair) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.set(name, e, agreed)
+	r.notes.number(noteAgreed)
+	r.notes.text(name)
+	r.notes.pair(&agreed)
+}
+
+// swapped is agree for the outcome of a swap, which needs no note.
+func (r *record) swapped(name string, e *plan.Entry, agreed plan.Pair) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.set(name, e, agreed)
+}
+
+func (r *record) set(name string, e *plan.Entry, agreed plan.Pair) {
+	r.reach(name)
+	e.Agree(agreed)
+	r.isDirty = true
+}
+
+// renew keeps an old version in the corner from being read again for as long as it has a Mark.
+func (r *record) renew(s *swap, mark plan.Mark) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.old.Mark, r.isDirty = mark, true
+}
+
+// touch says that a local name has been made or removed. No agreement may reach the disk before it.
+func (r *record) touch(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.touched[path.Dir(name)] = true
+}
+
+// sending comes before an update.
+func (r *record) sending(batch []edit) error {
+	r.mu.Lock()
+	for _, e := range batch {
+		r.reach(e.Path).Sent = &e.agreed
+		r.notes.number(noteSending)
+		r.notes.text(e.Path)
+		r.notes.pair(&e.agreed)
+	}
+	r.mu.Unlock()
+	_, err := r.appendNotes()
+	return err
+}
+
+// swapping comes before the renames. After an error, it says whether the notes may be on disk all the same.
+func (r *record) swapping(swaps []*swap) (isNoted bool, err error) {
+	r.mu.Lock()
+	for _, s := range swaps {
+		s.since = time.Now().Unix()
+		r.swaps[s.slot] = s
+		r.touched[workDir] = true // A new version that is missing there counts as one that has got its name.
+		r.notes.number(noteSwapping)
+		r.notes.swap(s)
+	}
+	r.mu.Unlock()
+	return r.appendNotes()
+}
+
+// appendNotes is called by one goroutine at a time, and not again after an error.
+func (r *record) appendNotes() (isWritten bool, err error) {
+	r.mu.Lock()
+	notes, touched := r.notes, r.touched
+	r.notes, r.touched, r.isDirty = nil, map[string]bool{}, true
+	r.mu.Unlock()
+	if err = r.syncDirs(touched); err == nil && r.file == nil {
+		r.file, err = r.root.OpenFile(recordFile, os.O_WRONLY|os.O_APPEND, 0)
+	}
+	if err == nil {
+		_, err = r.file.Write(r.seal(notes))
+	}
+	if err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		maps.Copy(r.touched, touched)
+		return false, r.explain(err)
+	}
+	return true, r.explain(r.file.Sync())
+}
+
+func (r *record) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	if failed, ok := err.(*fs.PathError); ok {
+		err = failed.Err
+	}
+	return fmt.Errorf("cannot write the record in %s: %w", path.Join(r.root.Name(), Corner), err)
+}
+
+func (r *record) syncDirs(dirs map[string]bool) error {
+	var group errgroup.Group
+	group.SetLimit(maxScanners)
+	for dir := range dirs {
+		group.Go(func() error {
+			if err := durable.SyncDirIn(r.root, dir); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// save writes the file anew, unless it holds all already. No step may be under way.
+func (r *record) save() error {
+	if !r.isDirty {
+		return nil
+	}
+	if r.isNew {
+		if err := r.makeWorkDir(); err != nil {
+			return r.explain(err)
+		}
+	}
+	var whole encoder
+	whole.number(recordFormat)
+	whole.text(r.path)
+	whole.number(uint64(r.generation))
+	whole.number(uint64(len(r.swaps)))
+	for _, s := range r.swaps {
+		whole.swap(s)
+	}
+	whole.entry(r.top)
+	r.close()
+	err := r.syncDirs(r.touched)
+	if err == nil {
+		err = r.replaceFile(r.seal(whole))
+	}
+	if err == nil {
+		r.isNew, r.isDirty, r.notes, r.touched = false, false, nil, map[string]bool{}
+	}
+	return r.explain(err)
+}
+
+// makeWorkDir spares the files of a record that cannot be read, since they may be edits.
+func (r *record) makeWorkDir() error {
+	if err := r.root.Remove(workDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := r.root.Rename(workDir, fmt.Sprint(Corner, "/earlier-", time.Now().UnixNano())); err != nil {
+			return err
+		}
+	}
+	r.touched["."] = true
+	const ignored = Corner + "/.gitignore"
+	r.root.Remove(ignored) // It could be a symlink.
+	return cmp.Or(r.root.Mkdir(workDir, 0o700), r.root.WriteFile(ignored, []byte("*\n"), 0o600))
+}
+
+func (r *record) replaceFile(data []byte) error {
+	const temp = recordFile + ".new"
+	r.root.Remove(temp)
+	f, err := r.root.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = cmp.Or(err, f.Sync(), f.Close()); err == nil {
+		err = r.root.Rename(temp, recordFile)
+	}
+	if err != nil {
+		r.root.Remove(temp)
+		return err
+	}
+	return durable.SyncDirIn(r.root, Corner)
+}
+
+func (r *record) close() {
+	if r != nil && r.file != nil {
+		r.file.Close()
+		r.file = nil
+	}
+}

@@ -1,0 +1,294 @@
+package synced
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"sync"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/synced/plan"
+	"forkguard.dev/forkguard/internal/access/transfer"
+)
+
+// A round carries out one plan.
+type round struct {
+	*run
+	hasSaved bool // an update was sent
+
+	mu         sync.Mutex
+	postponed  map[string]error // the entries that have changed since the plan, and are for the next one
+	hasMoved   bool             // a version has a new name, which the next plan must copy
+	hasChanged bool
+	undone     map[string]bool // the directories that hold an entry which was to be removed, and was not
+	uncopied   map[likeness]bool
+}
+
+func newRound(r *run) *round {
+	return &round{run: r, postponed: map[string]error{}, undone: map[string]bool{}, uncopied: map[likeness]bool{}}
+}
+
+// A likeness is what a file keeps when it is moved on one side.
+type likeness struct {
+	side          plan.Side
+	sum           [32]byte
+	size, modTime int64
+}
+
+func likenessOf(side plan.Side, s plan.State) likeness {
+	if side == plan.Saved || s.Kind != plan.File {
+		return likeness{side: side, sum: s.Sum}
+	}
+	return likeness{side: side, size: s.Mark.Size, modTime: s.Mark.ModTime}
+}
+
+// A raced error means that a side is no longer as the plan saw it.
+type raced struct{ error }
+
+func (e raced) Unwrap() error { return e.error }
+
+// carryOut removes last, unless a name is needed. So a file that was moved is at its new place before it leaves the old one.
+func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
+	if len(steps) == 0 {
+		return nil
+	}
+	var early, makes, late [2][]*plan.Step
+	for i := range steps {
+		switch s := &steps[i]; {
+		case s.Op == plan.Remove && s.MakesWay:
+			early[s.To] = append(early[s.To], s)
+		case s.Op == plan.Remove:
+			late[s.To] = append(late[s.To], s)
+		case s.Op == plan.Copy || s.Op == plan.Mkdir:
+			makes[s.To] = append(makes[s.To], s)
+		default:
+			r.resolve(ctx, s)
+		}
+	}
+	r.walk.Wait()
+	for _, phase := range [][2][]*plan.Step{early, makes, late} {
+		if r.DryRun {
+			r.rehearse(ctx, slices.Concat(phase[:]...))
+			continue
+		}
+		r.send(ctx, phase[plan.Saved])
+		r.fetch(ctx, phase[plan.Local])
+	}
+	if r.DryRun {
+		return nil
+	}
+	err := r.onDisk(func() error {
+		err := r.record.save()
+		if err == nil && r.checkAlarm() == nil && r.sweep() {
+			r.hasMoved = true
+		}
+		return err
+	})
+	if ctx.Err() != nil {
+		return errEnded
+	}
+	return err
+}
+
+// checkAlarm comes before each change to the folder. The bytes for one may be at hand, so that no call of the client fails first.
+func (r *run) checkAlarm() error {
+	if alarm := r.client.Status().Alarm; alarm != nil {
+		return alarm
+	}
+	return nil
+}
+
+func (r *round) needsAnother(number int) bool {
+	return r.hasMoved || len(r.postponed) > 0 && (r.hasChanged || number == 1)
+}
+
+func (r *round) reportPostponed() {
+	for name, err := range r.postponed {
+		r.leaveOut(name, err)
+	}
+}
+
+// fail records that a step was not done. It does nothing if err is nil.
+func (r *round) fail(s *plan.Step, err error) {
+	if err == nil {
+		return
+	}
+	if !errors.As(err, new(raced)) {
+		r.leaveOut(s.Path, err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if errors.As(err, new(raced)) {
+		r.postponed[s.Path] = err
+	}
+	r.noteUndone(s, !errors.Is(err, errSameName))
+}
+
+// noteUndone keeps the steps that rest on s from being done. r.mu is held.
+func (r *round) noteUndone(s *plan.Step, keepsOriginal bool) {
+	if from := s.To.Other(); s.Op == plan.Copy && keepsOriginal {
+		r.uncopied[likenessOf(from, s.Entry.Now[from])] = true
+	}
+	for dir := path.Dir(s.Path); s.Op == plan.Remove && dir != "." && !r.undone[dir]; dir = path.Dir(dir) {
+		r.undone[dir] = true
+	}
+	if s.Op == plan.Remove {
+		r.undone[s.Path] = true
+	}
+}
+
+// mayTry reports whether the steps that s rests on have been done.
+func (r *round) mayTry(s *plan.Step) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	from := s.To.Other()
+	isMoved := s.Op == plan.Remove && s.Entry.Agreed[from].Kind.IsLeaf() && r.uncopied[likenessOf(from, s.Entry.Agreed[from])]
+	isHeld, isByName := r.walk.Context().Err() != nil || isMoved || r.undone[s.Path], false
+	for name := s.Path; name != "." && !isHeld; name = path.Dir(name) {
+		_, hasFailed := r.leftOut.Load(name)
+		isByName = errors.Is(r.postponed[name], errSameName)
+		isHeld = hasFailed || r.postponed[name] != nil
+	}
+	if isHeld {
+		r.noteUndone(s, !isByName)
+	}
+	return !isHeld
+}
+
+var kindModes = map[plan.Kind]fs.FileMode{plan.Dir: fs.ModeDir, plan.Symlink: fs.ModeSymlink}
+
+func changeOf(action transfer.Action, side plan.Side, name string, state plan.State) Change {
+	c := Change{Change: transfer.Change{Action: action, Path: name, Type: kindModes[state.Kind]}, Side: side}
+	if state.Kind == plan.File {
+		c.Size = state.Mark.Size
+	}
+	return c
+}
+
+// report tells of a Copy, a Mkdir or a Remove. It comes before the agreement is changed.
+func (r *round) report(s *plan.Step) {
+	from := s.To.Other()
+	source, old := s.Entry.Now[from], s.Entry.Now[s.To]
+	switch {
+	case s.Op == plan.Remove:
+		r.Report(changeOf(transfer.Delete, s.To, s.Path, old))
+	case s.Op == plan.Mkdir || !old.Kind.IsLeaf():
+		r.Report(changeOf(transfer.Create, s.To, s.Path, source))
+	case haveSameContents(source, s.Entry.Agreed[from]):
+		r.Report(changeOf(transfer.SetAttributes, s.To, s.Path, source))
+	default:
+		r.Report(changeOf(transfer.Replace, s.To, s.Path, source))
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hasChanged = true
+}
+
+// rehearse reports the steps of a dry run, but for those that are known to fail.
+func (r *round) rehearse(ctx context.Context, steps []*plan.Step) {
+	for _, s := range steps {
+		if !r.mayTry(s) {
+			continue
+		}
+		var err error
+		if s.To == plan.Saved {
+			err = r.client.MayWrite(ctx, r.remote(s.Path))
+		}
+		if err == nil && s.To == plan.Saved && s.Op == plan.Copy {
+			err = r.folder.CheckReplaceable(s.Path) // which knows a key
+		}
+		if r.fail(s, err); err == nil {
+			r.report(s)
+		}
+	}
+}
+
+// resolve does a step that copies and removes nothing.
+func (r *round) resolve(ctx context.Context, s *plan.Step) {
+	switch {
+	case s.Op == plan.Note:
+		r.record.agree(s.Path, s.Entry, s.Agreed)
+	case !r.mayTry(s):
+	case s.Op == plan.Compare:
+		r.walk.File(0, func() error { r.fail(s, r.compare(ctx, s)); return nil })
+	case s.Op == plan.MoveAside:
+		r.walk.File(0, func() error { r.fail(s, r.moveAside(ctx, s)); return nil })
+	case s.To == plan.Local:
+		r.fail(s, fmt.Errorf("%s is now a file, but the folder %s holds entries that are not synced: move that away", r.remote(s.Path), r.local(s.Path)))
+	default:
+		r.fail(s, fmt.Errorf("%s is now a file, but the directory %s holds entries that are not synced: give the file another name", r.local(s.Path), r.remote(s.Path)))
+	}
+}
+
+func (r *round) compare(ctx context.Context, s *plan.Step) error {
+	agreed := s.Agreed
+	local, saved := &agreed[plan.Local], agreed[plan.Saved]
+	isSame := local.Kind == plan.Symlink && haveSameContents(*local, saved)
+	if local.Kind == plan.File && saved.Kind == plan.File && local.Mark.Size == saved.Mark.Size {
+		var err error
+		*local, err = r.readFile(s.Path, func(in io.Reader) (err error) {
+			if isSame, err = r.saved.tree.Matches(ctx, r.saved.info(s.Entry), in); err != nil || !isSame {
+				return err
+			}
+			var more bytes.Buffer
+			_, err = io.Copy(&more, io.LimitReader(in, 1)) // Only the end says that the file has held still.
+			isSame = more.Len() == 0
+			return err
+		})
+		if err != nil {
+			return ifVanished(err)
+		}
+	}
+	if !isSame {
+		return r.moveAside(ctx, s)
+	}
+	r.record.agree(s.Path, s.Entry, agreed)
+	return nil
+}
+
+// ifVanished makes a race of the error for a local entry that has gone.
+func ifVanished(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return raced{err}
+	}
+	return err
+}
+
+// moveAside needs no record. With the name free, the other side's version is the only one that has changed, and is copied.
+func (r *round) moveAside(ctx context.Context, s *plan.Step) (err error) {
+	change := changeOf(Conflict, s.To, s.Path, s.Entry.Now[s.To])
+	switch {
+	case r.DryRun:
+		change.Kept = r.conflictName(s.Path, 1)
+	case s.To == plan.Local:
+		err = r.onDisk(func() error {
+			if err := errors.Join(r.checkAlarm(), r.folder.CheckReplaceable(s.Path)); err != nil {
+				return err
+			}
+			r.reached("move aside")
+			change.Kept, err = r.keepBeside(s.Path, s.Path)
+			return ifVanished(err)
+		})
+	default:
+		from := r.remote(s.Path)
+		r.reached("move aside")
+		change.Kept, err = r.tryConflictNames(s.Path, func(kept string) error {
+			_, err := r.client.Apply(ctx, client.Check(from).IfVersion(s.Entry.Now[plan.Saved].Mark.ID), client.RenameNoReplace(from, r.remote(kept)))
+			return err
+		})
+		err = ifRefuted(err)
+	}
+	if err != nil {
+		return err
+	}
+	r.Report(change)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hasMoved, r.hasChanged = true, true
+	return nil
+}

@@ -1,0 +1,177 @@
+package synced
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/synced/plan"
+	"forkguard.dev/forkguard/internal/access/transfer"
+)
+
+// maxBatch is how many entries go into one update, or get their local names after one wait for the record.
+const maxBatch = 1024
+
+// inBatches gives use whatever has been produced while it was busy, until produce has returned.
+func inBatches[T any](produce func(chan<- T), use func([]T)) {
+	queue := make(chan T, maxBatch)
+	go func() {
+		defer close(queue)
+		produce(queue)
+	}()
+	for first := range queue {
+		batch := []T{first}
+		for len(batch) < maxBatch && len(queue) > 0 {
+			batch = append(batch, <-queue)
+		}
+		use(batch)
+	}
+}
+
+// An edit is the changes that carry out one step on the saved side.
+type edit struct {
+	*plan.Step
+	changes []client.Change
+	agreed  plan.Pair // once they have applied, but for the saved version's number
+}
+
+// send carries out steps on the saved side, in their order but for the copies.
+func (r *round) send(ctx context.Context, steps []*plan.Step) {
+	inBatches(func(queue chan<- edit) {
+		for _, s := range steps {
+			prepare := func() error {
+				if !r.mayTry(s) {
+					return nil
+				}
+				e, err := r.edit(ctx, s)
+				if r.fail(s, err); err == nil {
+					queue <- e
+				}
+				return nil
+			}
+			if s.Op == plan.Copy {
+				r.walk.File(s.Entry.Now[plan.Local].Mark.Size, prepare)
+			} else {
+				prepare()
+			}
+		}
+		r.walk.Wait()
+	}, func(batch []edit) { r.save(ctx, batch) })
+}
+
+func (r *round) edit(ctx context.Context, s *plan.Step) (edit, error) {
+	name, old := r.remote(s.Path), s.Entry.Now[plan.Saved]
+	if err := r.client.MayWrite(ctx, name); err != nil { // or it would be uploaded for nothing
+		return edit{}, err
+	}
+	switch {
+	case s.Op == plan.Mkdir:
+		attr := client.Attr{Mode: transfer.SavedMode(s.Entry.Now[plan.Local].Mode)}
+		return edit{s, []client.Change{client.EnsureDir(name, attr)}, plan.Dirs}, nil
+	case s.Op == plan.Remove && old.Kind == plan.Dir:
+		return edit{s, []client.Change{client.Rmdir(name)}, plan.Pair{}}, nil
+	case s.Op == plan.Remove:
+		return edit{s, []client.Change{client.Unlink(name).IfVersion(old.Mark.ID)}, plan.Pair{}}, nil
+	}
+	write, source, made, err := r.upload(ctx, s)
+	if err != nil {
+		return edit{}, err
+	}
+	e := edit{Step: s, agreed: s.Outcome(source, made)}
+	switch {
+	case !old.Kind.IsLeaf():
+		e.changes = []client.Change{write.IfAbsent()}
+	case old.Kind != source.Kind || old.Mark.Flag: // Any other names of the file keep what they have.
+		e.changes = []client.Change{client.Unlink(name).IfVersion(old.Mark.ID), write}
+	default:
+		e.changes = []client.Change{write.IfVersion(old.Mark.ID)}
+	}
+	return e, nil
+}
+
+// upload returns the change that writes a local file or symlink, and describes what it has read and what that change makes.
+func (r *round) upload(ctx context.Context, s *plan.Step) (write client.Change, source, made plan.State, err error) {
+	name := r.remote(s.Path)
+	if s.Entry.Now[plan.Local].Kind == plan.Symlink {
+		source, target, err := r.readLink(s.Path)
+		made = source
+		made.Mark.Size = int64(len(target))
+		return client.Symlink(name, target, client.Attr{}), source, made, ifVanished(err)
+	}
+	var content *client.Content
+	var refusal error
+	source, err = r.readFile(s.Path, func(in io.Reader) error {
+		content, refusal = transfer.Upload(ctx, r.client, name, r.local(s.Path), in, r.Observer)
+		return refusal
+	})
+	if err != nil {
+		if refusal == nil {
+			err = ifVanished(err)
+		}
+		return write, source, made, err
+	}
+	mode := transfer.SavedMode(source.Mode)
+	if s.KeepsMode {
+		mode = new(s.Entry.Now[plan.Saved].Mode)
+	}
+	info := client.Info{Mode: source.Mode}.WithContent(content)
+	if mode != nil {
+		info.Mode = *mode
+	}
+	return client.Write(name, content, client.Attr{Mode: mode, ModTime: new(timeOf(source.Mark))}), source, savedState(&info), nil
+}
+
+// save applies a batch. An update is refused as a whole, so it halves one until it has found the entries at fault.
+func (r *round) save(ctx context.Context, batch []edit) {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(e edit) bool { return !r.mayTry(e.Step) })
+	if len(batch) == 0 {
+		return
+	}
+	if err := r.onDisk(func() error { return r.record.sending(batch) }); err != nil {
+		r.walk.Fail(err)
+		return
+	}
+	var changes []client.Change
+	for _, e := range batch {
+		changes = append(changes, e.changes...)
+	}
+	r.hasSaved = true
+	r.reached("apply")
+	saved, err := r.client.Apply(ctx, changes...)
+	r.reached("applied")
+	r.Observer.Advanced(0)
+	if err != nil && !transfer.ConcernsOneEntry(err) {
+		r.fail(batch[0].Step, err) // The next run settles them.
+		return
+	}
+	last := -1
+	for _, e := range batch {
+		if err != nil {
+			r.record.agree(e.Path, e.Entry, e.Entry.Agreed)
+			continue
+		}
+		if last += len(e.changes); e.Op == plan.Copy {
+			e.agreed[plan.Saved].Mark.ID = saved.Version(last)
+		}
+		r.report(e.Step)
+		r.record.agree(e.Path, e.Entry, e.agreed)
+	}
+	if half := len(batch) / 2; err != nil && half > 0 {
+		r.save(ctx, batch[:half])
+		r.save(ctx, batch[half:])
+	} else {
+		r.fail(batch[0].Step, ifRefuted(err))
+	}
+}
+
+// ifRefuted makes a race of a refusal which shows that a colleague has been first.
+func ifRefuted(err error) error {
+	for _, refusal := range []error{client.ErrConflict, client.ErrExist, client.ErrNotExist, client.ErrNotEmpty, client.ErrNotDir, client.ErrIsDir} {
+		if errors.Is(err, refusal) {
+			return raced{err}
+		}
+	}
+	return err
+}

@@ -1,0 +1,110 @@
+package transfer
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// SyncCorner is where a synced folder keeps its record. No transfer copies or deletes an entry of that name.
+const SyncCorner = ".forkguard-sync"
+
+// A Folder lends the steps and the guards of put and get to a caller that decides for itself what is copied.
+// Names are paths from its top, with slashes.
+type Folder struct {
+	target   *target
+	boundary *boundary
+}
+
+// NewFolder writes only through root, which must have been opened by a path that [CheckTarget] has passed.
+func NewFolder(c *client.Client, root *os.Root, options Options) (*Folder, error) {
+	bounds, err := newBoundary(root.Name())
+	return &Folder{&target{Options: options.withDefaults(), client: c, root: root}, bounds}, err
+}
+
+// IsInMount reports whether the folder is part of a mount of Forkguard.
+func (f *Folder) IsInMount() bool { return f.boundary.shownAt(f.boundary.top) != "" }
+
+// IsMountPoint goes by the table of mounts alone, so a mount that has hung does not hang it.
+func (f *Folder) IsMountPoint(name string) bool {
+	_, isMount := f.boundary.mounts[filepath.Join(f.boundary.top, name)]
+	return isMount
+}
+
+// CheckDir fails for a device's home and a node's folder. Only a folder that holds the name "key" can be one.
+func (f *Folder) CheckDir(name string) error { return checkFolderIsNotPrivate(f.target.path(name)) }
+
+// CheckReplaceable fails for a key, and for a symlink by which a home is found.
+func (f *Folder) CheckReplaceable(name string) error { return f.target.checkReplaceable(name) }
+
+// Stage writes a saved file or symlink at temp, whole and durably, unless what is at name may not be replaced by it.
+func (f *Folder) Stage(ctx context.Context, temp, name string, info client.Info) error {
+	return f.target.tryToStage(ctx, temp, name, f.target.client.OpenInfo(info))
+}
+
+// Read gives use one whole version of a regular file, and describes that. It starts again if the file changes meanwhile.
+func (f *Folder) Read(name string, use func(io.Reader) error) (fs.FileInfo, error) {
+	return readVersion(f.target.path(name), syscall.O_NOFOLLOW, false, f.target.Observer, func(r io.Reader, _ fs.FileInfo) error { return use(r) })
+}
+
+// CheckName fails for an entry of the saved directory dir whose name is not safe to create on this system.
+func CheckName(dir, name string) error { return checkName(dir, name) }
+
+// IsPartial reports whether a local name is one of those that get writes under.
+func IsPartial(name string) bool { return strings.HasPrefix(name, partialPrefix) }
+
+// Fold gives the same result for any names that some disk takes for one.
+func Fold(name string) string { return fold(name) }
+
+// ConcernsOneEntry reports whether a transfer can go on after an error.
+func ConcernsOneEntry(err error) bool { return concernsOneEntry(err) }
+
+// NotPlain is the reason for leaving out a FIFO, a socket or a device.
+func NotPlain(name string) error { return notPlain(name) }
+
+// A Walk runs the steps of a transfer, many at a time. An error that concerns one entry leaves that out. Any other ends the walk.
+type Walk struct{ w *walk }
+
+// NewWalk must be followed by Result.
+func NewWalk(ctx context.Context, o Observer) Walk {
+	return Walk{newWalk(ctx, Options{Observer: o}.withDefaults().Observer)}
+}
+
+// Context ends with the walk.
+func (w Walk) Context() context.Context { return w.w.ctx }
+
+// Observer returns the walk's, which is never nil.
+func (w Walk) Observer() Observer { return w.w.observer }
+
+// Do runs a step, unless the walk has ended.
+func (w Walk) Do(step func() error) { w.w.do(step) }
+
+// Directory runs a step beside the caller if there is room, and else in its place.
+func (w Walk) Directory(step func() error) { w.w.directory(step) }
+
+// File waits for room, and runs a step beside the caller.
+func (w Walk) File(size int64, step func() error) { w.w.file(size, step) }
+
+// Wait returns once no step is running.
+func (w Walk) Wait() { w.w.wait() }
+
+// Result ends the walk and says how it went.
+func (w Walk) Result() error { return w.w.result() }
+
+// Fail ends the walk, whatever the error concerns.
+func (w Walk) Fail(err error) { w.w.fail(err) }
+
+// SavedMode returns the mode to save a local entry with. It is nil on Windows, whose modes say nothing of who may read.
+func SavedMode(local fs.FileMode) *fs.FileMode {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	return new(local & modeBits)
+}
