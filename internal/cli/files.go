@@ -22,8 +22,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount"
 	"forkguard.dev/forkguard/internal/access/transfer"
+	"forkguard.dev/forkguard/internal/access/writeback"
 )
 
 func init() { register(groupFiles, newLs, newStat, newMkdir, newMv, newRm) }
@@ -336,7 +336,7 @@ func (a *app) checkNoLoss(ctx context.Context, c *client.Client) error {
 			return fmt.Errorf("nothing is removed or moved, as the mount could not save earlier changes (%v): "+
 				"see forkguard status, and then run sync on the mounted folder", err)
 		}
-	} else if err := mount.Unreported(c, a.home); err != nil {
+	} else if err := writeback.Unreported(c, a.home); err != nil {
 		return fmt.Errorf("nothing is removed or moved, as a mount could not save earlier changes (%v): "+
 			"deal with what is kept there, and then remove that folder", err)
 	}

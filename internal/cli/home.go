@@ -18,7 +18,8 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/cmdproxy"
-	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/access/vfs/holders"
+	"forkguard.dev/forkguard/internal/access/writeback"
 )
 
 // One process at a time holds a home. Short commands take turns. A process
@@ -140,10 +141,10 @@ func (a *app) afterDeferred(do job) job {
 	return func(ctx context.Context, c *client.Client) error {
 		host := a.mounted.Load()
 		if host == nil {
-			if err := mount.SaveDeferred(ctx, c, a.home, slog.New(warnings{a})); err != nil {
+			if err := writeback.SaveDeferred(ctx, c, a.home, slog.New(warnings{a})); err != nil {
 				return err
 			}
-			return do(mount.FencedByEarlierMounts(ctx, a.home), c)
+			return do(holders.Fenced(ctx, a.home), c)
 		}
 		err := (*host).Drain(ctx)
 		if err != nil && ctx.Err() != nil {

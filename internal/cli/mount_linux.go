@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
@@ -85,7 +86,7 @@ func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.O
 	}
 	a.mounted.Store(new(hostMount(m)))
 	a.say("forkguard: mounted on %s", dir)
-	for _, kept := range mount.Unsaved(a.home) {
+	for _, kept := range writeback.Unsaved(a.home) {
 		a.say("forkguard: an earlier mount could not save the changes in %s; remove that once you have dealt with them", kept)
 	}
 	select {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/access/writeback"
 )
 
 func init() { register(groupTrust, newResume, newRecover) }
@@ -206,7 +206,7 @@ func (a *app) reportRecovery(c *client.Client, r *client.Recovery, advise bool) 
 	}
 	list, err := c.CutOff()
 	if r != nil && (len(list) > 0 || r.Forgotten || err != nil) {
-		err = errors.Join(err, mount.KeepDeferredReplacements(c, a.home, slog.New(warnings{a})))
+		err = errors.Join(err, writeback.KeepDeferredReplacements(c, a.home, slog.New(warnings{a})))
 	}
 	if len(list) > 0 && advise {
 		a.say("Cut off, until 'forkguard recover --save-again' or '--forget': %s.", count(len(list), "change"))

@@ -12,7 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/access/vfs/holders"
+	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
@@ -45,13 +46,13 @@ func newStatus(a *app) *cobra.Command {
 				if s.LacksCharter {
 					fields = append(fields, field{"root_keys", noRootKeys})
 				}
-				if kept := mount.Unsaved(home); len(kept) > 0 {
+				if kept := writeback.Unsaved(home); len(kept) > 0 {
 					fields = append(fields, field{"unsaved_changes", strings.Join(kept, " ")})
 				}
-				if mount.HasDeferred(home) {
+				if writeback.HasDeferred(home) {
 					fields = append(fields, field{"deferred_changes", "waiting to be saved"})
 				}
-				lost := mount.EarlierLocks(home)
+				lost := holders.Describe(home)
 				if host := a.mounted.Load(); host != nil {
 					lost = append(lost, (*host).LostLocks()...)
 				}

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount"
 	"forkguard.dev/forkguard/internal/access/web"
+	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/ops/monitor"
 )
 
@@ -158,7 +158,7 @@ func deviceConcerns(s client.Status, home string) (concerns []string) {
 	if s.LacksCharter {
 		concerns = append(concerns, "Warning: "+noRootKeys+".")
 	}
-	if kept := mount.Unsaved(home); len(kept) > 0 {
+	if kept := writeback.Unsaved(home); len(kept) > 0 {
 		concerns = append(concerns, "A mount could not save some changes, and has kept them in "+strings.Join(kept, ", ")+".")
 	}
 	return concerns

@@ -9,7 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // For a rename, a thread looks up the old name and then the new one. If both give one node, the kernel takes them for
@@ -26,7 +27,7 @@ const (
 
 // An asker is a thread that was given a node under a name, and has made no request of that entry since.
 type asker struct {
-	thread   kernel.Thread
+	thread   proc.Thread
 	name     alias
 	at       time.Time // is set only for a thread with no number
 	viewedAt string    // the path at which a stale view has shown the node, if one has
@@ -37,16 +38,16 @@ type asker struct {
 
 // lastAsked has the last two names that each thread has looked up. It is guarded by fileSystem.mu.
 type lastAsked struct {
-	byThread map[kernel.Thread]askedNames
+	byThread map[proc.Thread]askedNames
 	sweepAt  int // the size at which threads that have ended are next removed
 }
 
 type askedNames struct{ previous, last alias }
 
 // note comes before a lookup. The kernel may ask for one name twice.
-func (l *lastAsked) note(thread kernel.Thread, name alias) {
+func (l *lastAsked) note(thread proc.Thread, name alias) {
 	if len(l.byThread) >= l.sweepAt {
-		maps.DeleteFunc(l.byThread, func(other kernel.Thread, _ askedNames) bool { return other.HasEnded() })
+		maps.DeleteFunc(l.byThread, func(other proc.Thread, _ askedNames) bool { return other.HasEnded() })
 		l.sweepAt = 2*len(l.byThread) + manyAskers
 	}
 	if names := l.byThread[thread]; names.last != name {
@@ -75,7 +76,7 @@ func (n *node) noteAsker(found *finding) {
 }
 
 // wasJustGivenTo reports whether a thread may have looked n up, and has made no request of it since. n may be nil. The caller holds mu.
-func (n *node) wasJustGivenTo(thread kernel.Thread) bool {
+func (n *node) wasJustGivenTo(thread proc.Thread) bool {
 	return n != nil && slices.ContainsFunc(n.askers, func(a asker) bool {
 		return a.thread == thread && (thread != 0 || time.Since(a.at) < hiddenAskTime)
 	})
@@ -91,7 +92,7 @@ func (n *node) noteHiddenAnswer(name alias) {
 }
 
 // hasMisled reports whether a stale view has just led a thread to n by a path that n is now known to have left. The caller holds mu.
-func (n *node) hasMisled(thread kernel.Thread) bool {
+func (n *node) hasMisled(thread proc.Thread) bool {
 	return thread != 0 && slices.ContainsFunc(n.askers, func(a asker) bool {
 		return a.thread == thread && a.viewedAt != "" && a.viewedAt != n.path() && !n.wasMovedHereSince(a.serial)
 	})
@@ -103,7 +104,7 @@ func (n *node) wasMovedHereSince(serial uint64) bool {
 }
 
 // noteUse records that a thread has made a request of n's entry, and so is not between a rename's lookups. The caller holds mu.
-func (f *fileSystem) noteUse(n *node, thread kernel.Thread) {
+func (f *fileSystem) noteUse(n *node, thread proc.Thread) {
 	if thread == 0 {
 		return
 	}
@@ -113,7 +114,7 @@ func (f *fileSystem) noteUse(n *node, thread kernel.Thread) {
 	}
 }
 
-func (n *node) forgetAsker(thread kernel.Thread) {
+func (n *node) forgetAsker(thread proc.Thread) {
 	n.askers = slices.DeleteFunc(n.askers, func(a asker) bool { return a.thread == thread })
 }
 
@@ -156,7 +157,7 @@ func (f *fileSystem) confirmLinks(ctx context.Context, found *finding) error {
 	f.mu.Unlock()
 	for _, name := range names {
 		there, _, err := f.readIn(ctx, f.planned, name.dir, name.name, false)
-		if err == nil && there != nil && isSameEntry(there, found.info) {
+		if err == nil && there != nil && meta.IsSameEntry(there, found.info) {
 			found.links = append(found.links, name)
 		}
 	}

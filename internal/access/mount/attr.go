@@ -5,10 +5,7 @@ package mount
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"io/fs"
 	"math"
 	"syscall"
 	"time"
@@ -17,86 +14,15 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/writeback"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 const (
 	blockSize = 4096
 	ioSize    = 128 << 10 // what programs are advised to read and write at a time
 )
-
-// The mount keeps two facts in extended attributes that programs cannot see.
-const (
-	// inodeXattr is the inode number of an entry that needed one before it was
-	// saved, and so before it had an ID.
-	inodeXattr = client.InodeXattr
-	// specialXattr turns an empty file into a FIFO, a socket or a device.
-	specialXattr = client.SpecialXattr
-)
-
-func numberIn(info *client.Info, xattr string) uint64 {
-	if value := info.Xattrs[xattr]; len(value) == 8 {
-		return binary.BigEndian.Uint64(value)
-	}
-	return 0
-}
-
-func setNumber(info *client.Info, xattr string, number uint64) {
-	if info.Xattrs == nil {
-		info.Xattrs = map[string][]byte{}
-	}
-	info.Xattrs[xattr] = binary.BigEndian.AppendUint64(nil, number)
-}
-
-// protectedInode is set in the inode numbers of entries that were made in protected directories, and in no others.
-const protectedInode = 1 << 63
-
-// inode returns an entry's number. Outsiders can give their own entries any attribute and, with the
-// servers' help, any ID. So each protected directory has a range of its own, which its chain names.
-// Its entries stay in that range when the protection ends.
-func inode(info *client.Info) uint64 {
-	number := cmp.Or(numberIn(info, inodeXattr), info.ID)
-	chain := cmp.Or(uint64(info.Chain), numberIn(info, client.FormerChainXattr))
-	if chain == 0 {
-		return number &^ protectedInode
-	}
-	const numberBits = 56
-	sum := sha256.Sum256(binary.BigEndian.AppendUint64(nil, number))
-	return protectedInode | (chain-1)<<numberBits | binary.BigEndian.Uint64(sum[:])>>(64-numberBits)
-}
-
-var modeBits = map[uint32]fs.FileMode{
-	syscall.S_ISUID: fs.ModeSetuid, syscall.S_ISGID: fs.ModeSetgid, syscall.S_ISVTX: fs.ModeSticky,
-}
-
-// goMode converts the low twelve bits of st_mode.
-func goMode(unix uint32) fs.FileMode {
-	mode := fs.FileMode(unix).Perm()
-	for bit, flag := range modeBits {
-		if unix&bit != 0 {
-			mode |= flag
-		}
-	}
-	return mode
-}
-
-func unixMode(info *client.Info) uint32 {
-	mode := uint32(info.Mode.Perm())
-	for bit, flag := range modeBits {
-		if info.Mode&flag != 0 {
-			mode |= bit
-		}
-	}
-	switch special := uint32(numberIn(info, specialXattr) >> 32); {
-	case info.IsDir():
-		return mode | syscall.S_IFDIR
-	case info.Mode&fs.ModeSymlink != 0:
-		return mode | syscall.S_IFLNK
-	case info.Tree != [32]byte{}: // It was given contents without a mount.
-	case special == syscall.S_IFIFO, special == syscall.S_IFSOCK, special == syscall.S_IFCHR, special == syscall.S_IFBLK:
-		return mode | special
-	}
-	return mode | syscall.S_IFREG
-}
 
 // validID shows as nobody's the one number that is no user's or group's. The
 // kernel would refuse to change or remove an entry that has it.
@@ -114,10 +40,10 @@ func fillAttr(n *node, out *fuse.Attr) {
 	*out = fuse.Attr{
 		Ino:     n.inode(),
 		Size:    uint64(info.Size),
-		Mode:    unixMode(info),
-		Nlink:   uint32(linkCount(info)),
+		Mode:    meta.UnixMode(info),
+		Nlink:   uint32(meta.LinkCount(info)),
 		Owner:   fuse.Owner{Uid: validID(info.UID), Gid: validID(info.GID)},
-		Rdev:    uint32(numberIn(info, specialXattr)),
+		Rdev:    uint32(meta.NumberIn(info, meta.SpecialXattr)),
 		Blksize: ioSize,
 	}
 	n.kernelSize.noteAnswer(info.Size)
@@ -149,16 +75,14 @@ func (n *node) noteRights(found *client.Info) {
 // inode returns n's number. That stays while the kernel knows n, even if its entry's changes. The caller holds mu.
 func (n *node) inode() uint64 {
 	if n.number == 0 && n.info.ID != 0 {
-		n.number = inode(&n.info)
+		n.number = meta.Inode(&n.info)
 	}
-	return cmp.Or(n.number, inode(&n.info))
+	return cmp.Or(n.number, meta.Inode(&n.info))
 }
-
-func fileType(info *client.Info) uint32 { return unixMode(info) & syscall.S_IFMT }
 
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	f.mu.Lock()
-	isByName := in.Flags()&fuse.FUSE_GETATTR_FH == 0 && f.nodes[in.NodeId].wasJustGivenTo(kernel.Thread(in.Pid))
+	isByName := in.Flags()&fuse.FUSE_GETATTR_FH == 0 && f.nodes[in.NodeId].wasJustGivenTo(proc.Thread(in.Pid))
 	f.mu.Unlock()
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		if err := f.refresh(ctx, n); err != nil {
@@ -199,7 +123,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 				_ = f.conn.DropAttributes(n.id) // It fails if the kernel has no such inode.
 				return nil
 			}
-			return overtaking{f, n, *newer}.showToStat(ctx, kernel.Thread(in.Pid), &out.Attr)
+			return overtaking{f, n, *newer}.showToStat(ctx, proc.Thread(in.Pid), &out.Attr)
 		})
 	})
 }
@@ -213,7 +137,7 @@ func (f *fileSystem) Readlink(interrupt <-chan struct{}, h *fuse.InHeader) (targ
 }
 
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if kernel.Thread(in.Pid).IsCaller() {
+	if kernel.IsCaller(proc.Thread(in.Pid)) {
 		return f.setAttrForSync(in.NodeId, out)
 	}
 	handle, _ := in.GetFh()
@@ -368,7 +292,7 @@ func requested(who caller, info *client.Info, in *fuse.SetAttrIn) (attr client.A
 		if !who.isRoot() && bits&syscall.S_ISGID != 0 && !who.inGroup(info.GID) {
 			bits &^= syscall.S_ISGID
 		}
-		mode = goMode(bits)
+		mode = meta.GoMode(bits)
 		attr.Mode = &mode
 	} else if drop && who.withoutPrivilege(info) != mode {
 		mode = who.withoutPrivilege(info)
@@ -377,22 +301,9 @@ func requested(who caller, info *client.Info, in *fuse.SetAttrIn) (attr client.A
 	return attr
 }
 
-// apply sets in info what attr names.
-func apply(info *client.Info, attr client.Attr, now time.Time) {
-	if attr.Mode != nil {
-		info.Mode = info.Mode.Type() | *attr.Mode
-	}
-	info.UID, info.GID = *cmp.Or(attr.UID, &info.UID), *cmp.Or(attr.GID, &info.GID)
-	info.ModTime, info.AccessTime = *cmp.Or(attr.ModTime, &info.ModTime), *cmp.Or(attr.AccessTime, &info.AccessTime)
-	if attr.Xattrs != nil {
-		info.Xattrs = attr.Xattrs
-	}
-	info.ChangeTime = now
-}
-
 // setLater sets attributes that are to be saved with n's draft. The caller holds mu.
 func (n *node) setLater(attr client.Attr) {
-	apply(&n.info, attr, time.Now())
+	meta.Apply(&n.info, attr, time.Now())
 	u := &n.unsaved
 	u.Mode, u.UID, u.GID = cmp.Or(attr.Mode, u.Mode), cmp.Or(attr.UID, u.UID), cmp.Or(attr.GID, u.GID)
 	u.ModTime, u.AccessTime = cmp.Or(attr.ModTime, u.ModTime), cmp.Or(attr.AccessTime, u.AccessTime)
@@ -431,17 +342,17 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 		var saved outcome
 		at := f.pathOf(n)
 		changes := func(paths []string) []client.Change { return []client.Change{client.SetAttr(paths[0], attr)} }
-		t := newTicket(actionSetAttr, at, changes([]string{at})...)
+		t := writeback.NewTicket(writeback.ActionSetAttr, at, changes([]string{at})...)
 		if !f.deferFor(ctx, n, t, f.planSetAttr(ctx, t, n, attr)) {
 			var err error
 			saved, err = f.change(ctx, update{on: []*node{n}, changes: changes})
-			if err != nil && !isMissing(err) { // One that was removed takes them all the same.
+			if err != nil && !meta.IsMissing(err) { // One that was removed takes them all the same.
 				return err
 			}
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		apply(&n.info, attr, now)
+		meta.Apply(&n.info, attr, now)
 		n.info.Epoch = max(n.info.Epoch, saved.epoch)
 		f.noteOwnChange(n)
 		return nil

@@ -12,6 +12,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
@@ -128,7 +129,7 @@ func TestAMappingThatOutlivesItsDescriptorIsNotPutIntoPlaceUnsaved(t *testing.T)
 	copy(pages, "new")
 	setWriters("alice")
 	check(t, unix.Munmap(pages))
-	await(t, "a copy in the home", func() bool { return len(mount.Unsaved(cluster.Home("bob"))) > 0 })
+	await(t, "a copy in the home", func() bool { return len(writeback.Unsaved(cluster.Home("bob"))) > 0 })
 	setWriters("alice", "bob")
 	wantErr(t, os.Rename(dir+"/tmp", dir+"/out"), unix.EIO)
 }

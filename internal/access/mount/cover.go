@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // A cover is whatever is mounted on a name of this file system, such as a private file over a shared one. The kernel
@@ -115,7 +116,7 @@ func (f *fileSystem) lookupKeepingCovers(ctx context.Context, who caller, name a
 		return syscall.ENOMEM
 	case hasMoved:
 		return f.vacate(name, held)
-	case f.infoOf(held).IsDir() && !kernel.Thread(who.Pid).IsCaller():
+	case f.infoOf(held).IsDir() && !kernel.IsCaller(proc.Thread(who.Pid)):
 		if err := f.moveCovers(ctx, name, held); err != nil {
 			return err
 		}

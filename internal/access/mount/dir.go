@@ -13,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
 
 // A listing is what an open directory held when its reading began. The kernel
@@ -24,8 +25,8 @@ type listing struct {
 
 func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
-		if f.queue.isEmpty() {
-			f.snapshot.expectReads() // Whoever lists a directory mostly looks at its entries next.
+		if f.queue.IsEmpty() {
+			f.snapshot.ExpectReads() // Whoever lists a directory mostly looks at its entries next.
 		}
 		if err := f.confirmViewed(ctx, dir); err != nil {
 			return err
@@ -73,7 +74,7 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 // with ErrNotExist only for one that is proved to be removed, as the C library takes that for "empty".
 func (f *fileSystem) list(ctx context.Context, dir *node) ([]fuse.DirEntry, error) {
 	entry := func(name string, n *node) fuse.DirEntry {
-		return fuse.DirEntry{Name: name, Ino: n.inode(), Mode: unixMode(&n.info)}
+		return fuse.DirEntry{Name: name, Ino: n.inode(), Mode: meta.UnixMode(&n.info)}
 	}
 	for {
 		f.mu.Lock()
@@ -84,13 +85,13 @@ func (f *fileSystem) list(ctx context.Context, dir *node) ([]fuse.DirEntry, erro
 		}
 		f.mu.Unlock()
 		listed, err := f.listVisible(ctx, at, func(info client.Info) bool {
-			entries = append(entries, fuse.DirEntry{Name: info.Name, Ino: f.numberOf(&info), Mode: unixMode(&info)})
+			entries = append(entries, fuse.DirEntry{Name: info.Name, Ino: f.numberOf(&info), Mode: meta.UnixMode(&info)})
 			return true
 		})
 		if errors.Is(err, client.ErrUnprotected) {
 			return entries, err
 		}
-		if err != nil && !isMissing(err) {
+		if err != nil && !meta.IsMissing(err) {
 			return nil, err
 		}
 		if err == nil && f.recognize(dir, at, &listed) {
@@ -110,7 +111,7 @@ func (f *fileSystem) numberOf(info *client.Info) uint64 {
 	if nodes := f.nodesOf(info); len(nodes) > 0 {
 		return nodes[0].inode()
 	}
-	return inode(info)
+	return meta.Inode(info)
 }
 
 // nodesOfDir returns dir, and any other node that it has: see findRenamedDir. The caller holds mu.
@@ -130,7 +131,7 @@ func (f *fileSystem) gatherTwins(ctx context.Context, dir *node) error {
 		if err == nil && f.pathOf(twin) != f.pathOf(dir) {
 			err = follow(dir, f.relocateByPath)
 		}
-		if err != nil && !isMissing(err) && !errors.Is(err, client.ErrUntraced) { // Those files' own saves fail likewise.
+		if err != nil && !meta.IsMissing(err) && !errors.Is(err, client.ErrUntraced) { // Those files' own saves fail likewise.
 			return err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
 )
 
 // A node is an entry's ID, and its path is only a hint. This file has the reads and the changes
@@ -18,25 +20,6 @@ import (
 // errNotCreated says that an entry's deferred creation was not saved.
 var errNotCreated = errors.New("its creation was not saved")
 
-// isSameEntry reports whether a and b describe one file or directory. One whose creation
-// is deferred has no ID yet, but an inode number of the mount's choice.
-func isSameEntry(a, b *client.Info) bool {
-	if a.ID == 0 || b.ID == 0 {
-		return inode(a) == inode(b)
-	}
-	return a.ID == b.ID && a.InSameZone(b)
-}
-
-// isMissing reports whether err is a verified answer that nothing is at a path.
-func isMissing(err error) bool {
-	return errors.Is(err, client.ErrNotExist) || errors.Is(err, client.ErrNotDir)
-}
-
-// isElsewhere reports whether err says that a path does not hold what a change expected.
-func isElsewhere(err error) bool {
-	return isMissing(err) || errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrIsDir)
-}
-
 // recognize reports whether what was read at a path is n's entry, and if so notes that it was there.
 func (f *fileSystem) recognize(n *node, at string, found *client.Info) bool {
 	f.mu.Lock()
@@ -44,7 +27,7 @@ func (f *fileSystem) recognize(n *node, at string, found *client.Info) bool {
 	if n.isRoot() {
 		return true
 	}
-	if n.gone || !isSameEntry(&n.info, found) {
+	if n.gone || !meta.IsSameEntry(&n.info, found) {
 		return false
 	}
 	f.noteSeen(n, at, found)
@@ -64,18 +47,18 @@ func (f *fileSystem) noteSeen(n *node, at string, found *client.Info) {
 	}
 	f.enrol(n)
 	// What the overlay shows at a path need not have been there at its epoch. The queue may have emptied since the read.
-	wasThere := found.Version != 0 && f.queue.isEmpty()
+	wasThere := found.Version != 0 && f.queue.IsEmpty()
 	if n.seen.Path == "" || found.Epoch > n.seen.Epoch && wasThere {
 		n.seen = found.SightingAt(at)
 	}
 }
 
 // read returns n's entry, wherever it is by now. It fails with ErrNotExist if that was removed.
-func (f *fileSystem) read(ctx context.Context, tree func() source, n *node, fetch bool) (client.Info, error) {
+func (f *fileSystem) read(ctx context.Context, tree func() source.Tree, n *node, fetch bool) (client.Info, error) {
 	for {
 		at := f.pathOf(n)
-		info, err := tree().stat(ctx, at, fetch)
-		if err != nil && !isMissing(err) {
+		info, err := tree().Stat(ctx, at, fetch)
+		if err != nil && !meta.IsMissing(err) {
 			return client.Info{}, err
 		}
 		if err == nil && f.recognize(n, at, &info) {
@@ -89,12 +72,12 @@ func (f *fileSystem) read(ctx context.Context, tree func() source, n *node, fetc
 }
 
 // readIn returns what has a name in dir, or nil, and the path at which it was read.
-func (f *fileSystem) readIn(ctx context.Context, tree func() source, dir *node, name string, fetch bool) (*client.Info, string, error) {
+func (f *fileSystem) readIn(ctx context.Context, tree func() source.Tree, dir *node, name string, fetch bool) (*client.Info, string, error) {
 	for {
 		dirPath := f.pathOf(dir)
 		at := path.Join(dirPath, name)
-		parent, info, err := tree().statIn(ctx, at, fetch)
-		if err != nil && !isMissing(err) {
+		parent, info, err := tree().StatIn(ctx, at, fetch)
+		if err != nil && !meta.IsMissing(err) {
 			return nil, "", err
 		}
 		if parent.IsDir() && f.recognize(dir, dirPath, &parent) {
@@ -104,7 +87,7 @@ func (f *fileSystem) readIn(ctx context.Context, tree func() source, dir *node, 
 			f.adopt(&info)
 			return &info, at, nil
 		}
-		if err := f.relocateByPath(ctx, dir, dirPath); isMissing(err) {
+		if err := f.relocateByPath(ctx, dir, dirPath); meta.IsMissing(err) {
 			return nil, at, nil
 		} else if err != nil {
 			return nil, "", err
@@ -150,7 +133,7 @@ func (f *fileSystem) change(ctx context.Context, u update) (outcome, error) {
 		}
 		version, epoch, err := send(ctx, append(checks, u.changes(paths)...))
 		refusal, _ := errors.AsType[*client.Error](err)
-		if !isElsewhere(err) || refusal == nil || refusal.Change >= len(checks) {
+		if !meta.IsElsewhere(err) || refusal == nil || refusal.Change >= len(checks) {
 			return outcome{version: version, epoch: epoch}, err
 		}
 		moved := checked[refusal.Change]
@@ -187,12 +170,12 @@ func (f *fileSystem) learnID(ctx context.Context, n *node) error {
 	if known {
 		return nil
 	}
-	if err := f.queue.drain(ctx); err != nil || f.infoOf(n).ID != 0 {
+	if err := f.queue.Drain(ctx); err != nil || f.infoOf(n).ID != 0 {
 		return err
 	}
 	at := f.pathOf(n)
 	found, _, err := f.client.Probe(ctx, at, false)
-	if err != nil && !isMissing(err) {
+	if err != nil && !meta.IsMissing(err) {
 		return err
 	}
 	if err != nil || !f.recognize(n, at, &found) {
@@ -210,7 +193,7 @@ func (f *fileSystem) relocateByPath(ctx context.Context, n *node, left string) e
 	misled := n.fromView && hasEntry && !n.isOpen()
 	f.mu.Unlock()
 	if misled {
-		f.snapshot.distrust()
+		f.snapshot.Distrust()
 		return syscall.ESTALE
 	}
 	return f.relocate(ctx, n, left)
@@ -224,7 +207,7 @@ func (f *fileSystem) relocate(ctx context.Context, n *node, left string) error {
 	f.mu.Unlock()
 	// This mount may rename it there and back, and the servers may have only the first of those.
 	hasMoved := func() bool { return n.path() != left || n.wasMovedHereSince(began) }
-	if err := f.queue.drain(ctx); err != nil {
+	if err := f.queue.Drain(ctx); err != nil {
 		return err
 	}
 	if err := f.learnID(ctx, n); err != nil {
@@ -239,7 +222,7 @@ func (f *fileSystem) relocate(ctx context.Context, n *node, left string) error {
 		return nil
 	}
 	at, found, err := f.client.Find(ctx, seen)
-	f.snapshot.expire() // Nothing that is read afterwards may be older.
+	f.snapshot.Expire() // Nothing that is read afterwards may be older.
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if errors.Is(err, client.ErrNotExist) {

@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
 
 func TestAFileIsTracedWhereverItIsMoved(t *testing.T) {
@@ -75,7 +76,7 @@ func (b lockBench) relocate(n *node) (string, error) {
 	if err == nil {
 		return b.fs.pathOf(n), nil
 	}
-	if isMissing(err) {
+	if meta.IsMissing(err) {
 		return "", nil
 	}
 	return "", err

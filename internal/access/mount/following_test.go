@@ -6,24 +6,26 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
 	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
 func TestAStaleViewAgesWhileTheMachineSleeps(t *testing.T) {
 	b := newLockBench(t)
-	f := newFileSystem(t.Context(), b.cluster.Client("carol"), Options{Stale: maxAge})
+	f := newFileSystem(t.Context(), b.cluster.Client("carol"), Options{Stale: source.MaxAge})
 	stat := func() error {
 		return f.enter(t.Context(), 1, func() error {
-			_, err := f.source().stat(t.Context(), "/later", false)
+			_, err := f.source().Stat(t.Context(), "/later", false)
 			return err
 		})
 	}
-	f.snapshot.expectReads()
-	if err := stat(); !isMissing(err) {
+	f.snapshot.ExpectReads()
+	if err := stat(); !meta.IsMissing(err) {
 		t.Fatal(err)
 	}
 	_, err := b.cluster.Client("bob").WriteFile(t.Context(), "/later", nil)
 	b.check(err)
-	elapsed.Skip(maxAge + time.Second)
+	elapsed.Skip(source.MaxAge + time.Second)
 	b.check(stat())
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
 )
 
 // This file brings a node up to date. A request does not say whether a lookup has come before it: none
@@ -22,9 +24,6 @@ const (
 	// releaseGrace is how long a call waits to hear that a descriptor was closed for good. The kernel
 	// says that only after close has returned.
 	releaseGrace = 100 * time.Millisecond
-	// secondTry is about the longest that the kernel takes to walk a path again after ESTALE. If
-	// it takes longer, the call may fail, but is never led to an old version.
-	secondTry = time.Second
 )
 
 // isNewerThan reports whether n knows more of its entry than a read does. The caller holds mu.
@@ -43,7 +42,7 @@ func (f *fileSystem) learn(n *node, found *client.Info, began uint64) {
 		n.info.Mode, n.info.Links = found.Mode, found.Links
 		n.info.UID, n.info.GID = found.UID, found.GID
 		n.takeVisibleXattrs(found.Xattrs)
-		apply(&n.info, n.unsaved, changed)
+		meta.Apply(&n.info, n.unsaved, changed)
 		n.noteVersion(found)
 		return
 	}
@@ -73,7 +72,7 @@ func (f *fileSystem) keepsVersion(n *node, pins int) bool {
 
 // readAnew reads n's entry, and has n learn from it. It returns nil if n has none: it is new, or was removed.
 // Unless it fails, it then calls any pin before it lets go of mu.
-func (f *fileSystem) readAnew(ctx context.Context, tree func() source, n *node, pin func()) (found *client.Info, err error) {
+func (f *fileSystem) readAnew(ctx context.Context, tree func() source.Tree, n *node, pin func()) (found *client.Info, err error) {
 	f.mu.Lock()
 	began, asked := f.serial, time.Now()
 	hasEntry := !n.gone && !n.isNew && f.At == nil
@@ -88,7 +87,7 @@ func (f *fileSystem) readAnew(ctx context.Context, tree func() source, n *node, 
 			return err
 		})
 	}
-	if err != nil && !isMissing(err) {
+	if err != nil && !meta.IsMissing(err) {
 		return nil, err
 	}
 	f.mu.Lock()
@@ -100,7 +99,7 @@ func (f *fileSystem) readAnew(ctx context.Context, tree func() source, n *node, 
 		}
 	}
 	defer f.mu.Unlock()
-	if found != nil && n.draft == nil && fileType(found) != fileType(&n.info) {
+	if found != nil && n.draft == nil && meta.FileType(found) != meta.FileType(&n.info) {
 		return nil, syscall.ESTALE // An inode of the kernel's cannot change its type.
 	}
 	if found != nil {
@@ -307,8 +306,8 @@ func (f *fileSystem) refreshRoot(ctx context.Context, root *node) {
 	ctx, cancel := context.WithTimeout(ctx, briefWait)
 	defer cancel()
 	_ = f.enter(ctx, 1, func() error {
-		info, err := f.source().stat(ctx, "/", false)
-		if err != nil || info.Tree == f.infoOf(root).Tree && f.queue.isEmpty() {
+		info, err := f.source().Stat(ctx, "/", false)
+		if err != nil || info.Tree == f.infoOf(root).Tree && f.queue.IsEmpty() {
 			return err
 		}
 		type entry struct {
@@ -316,8 +315,8 @@ func (f *fileSystem) refreshRoot(ctx context.Context, root *node) {
 			number uint64
 		}
 		var count, sum uint64
-		_, err = f.source().list(ctx, "/", func(child client.Info) bool {
-			sum += maphash.Comparable(rootSeed, entry{child.Name, inode(&child)})
+		_, err = f.source().List(ctx, "/", func(child client.Info) bool {
+			sum += maphash.Comparable(rootSeed, entry{child.Name, meta.Inode(&child)})
 			count++
 			return count <= maxRootNames
 		})

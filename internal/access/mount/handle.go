@@ -8,7 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // A handle says how a file was opened. All of the file's state is in its node.
@@ -16,7 +17,7 @@ type handle struct {
 	node       *node
 	opener     uint32 // the thread that opened it
 	accessMode uint32
-	openedAt   uint64 // see kernel.Uptime
+	openedAt   uint64 // see proc.Uptime
 	reads      bool
 	writes     bool
 	// hasWritten is set once a change may have come through it.
@@ -41,7 +42,7 @@ type handle struct {
 func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) {
 	n.noteOpening(who, flags)
 	n.kernelSize.noteReturn(who.Pid)
-	h := handle{node: n, opener: who.Pid, accessMode: flags & syscall.O_ACCMODE, openedAt: kernel.Uptime(), writes: wanted(flags)&fuse.W_OK != 0}
+	h := handle{node: n, opener: who.Pid, accessMode: flags & syscall.O_ACCMODE, openedAt: proc.Uptime(), writes: wanted(flags)&fuse.W_OK != 0}
 	h.reads = wanted(flags)&fuse.R_OK != 0
 	h.created = n.isNew && n.opens == 0
 	h.appends = h.writes && flags&syscall.O_APPEND != 0
@@ -62,7 +63,7 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	} else {
 		n.readers++
 	}
-	if !h.writes && kernel.Thread(who.Pid).IsOurs() {
+	if !h.writes && proc.Thread(who.Pid).IsOurs() {
 		// If this process were killed, its close would wait for its own answer for ever.
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
@@ -74,7 +75,7 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 
 // mayBeLog reports whether anybody has appended to n's file, or that is empty, so that a reader can only be waiting for more. The caller holds mu.
 func (n *node) mayBeLog() bool {
-	return n.family.isLog || n.info.Size == 0 || saveCountsOf(&n.info).Appends > 0
+	return n.family.isLog || n.info.Size == 0 || meta.SaveCountsOf(&n.info).Appends > 0
 }
 
 // savesAtClose reports whether closing a handle must save its file. One that cannot

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
 
 // An unlock leaves the edits of unrelated programs unsaved, or it would show their files half written. Yet such a program
@@ -107,7 +108,7 @@ func (f *fileSystem) undoesNextHolder(ctx context.Context, n *node, newer *clien
 	if cameFirst, err := f.wasSavedBy(ctx, n, newer, lateAfter); cameFirst || err != nil {
 		return false, err
 	}
-	then, now := saveCountsOf(&base), saveCountsOf(newer)
+	then, now := meta.SaveCountsOf(&base), meta.SaveCountsOf(newer)
 	switch {
 	case now.Edits != then.Edits: // The draft would be laid over it.
 		return differIn(ctx, d.base, f.client.OpenInfo(*newer), d.written)

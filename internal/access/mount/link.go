@@ -15,7 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // This file has the hard links. All the names of a file share one node, and so one
@@ -111,7 +111,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 		f.mu.Lock()
 		n := f.nodes[in.Oldnodeid]
 		if n != nil {
-			f.noteUse(n, kernel.Thread(in.Pid))
+			f.noteUse(n, proc.Thread(in.Pid))
 		}
 		f.mu.Unlock()
 		if n == nil {
@@ -173,12 +173,4 @@ func (f *fileSystem) link(ctx context.Context, n, dir *node, name string, out *f
 	n.introduce(out)
 	f.kernelNames.set(alias{dir, name}, n)
 	return nil
-}
-
-// linkCount returns info.Links, which is not set in an entry that this mount has made.
-func linkCount(info *client.Info) int {
-	if info.IsDir() {
-		return max(info.Links, 2)
-	}
-	return max(info.Links, 1)
 }

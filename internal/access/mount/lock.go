@@ -17,7 +17,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // This file serves flock and fcntl. Each owner's lock on a file is a verified lock
@@ -51,7 +52,7 @@ type fileLock struct {
 	firstCalls atomic.Int32
 
 	storing sync.Mutex // guards stored, and is taken before fileSystem.mu
-	stored  bool       // the home has a file for it: see holders.go
+	stored  string     // its file in the home, if it has one: see package holders
 
 	ranges  []client.Range // they stay when the lock is lost, until its owner lets go
 	local   bool           // the file was removed before this was taken, so shared holds nothing
@@ -157,7 +158,7 @@ func including(ranges []client.Range, r client.Range) (all []client.Range) {
 
 // lockedAs returns the number that names n's file in a lockKey. Only a file that
 // was removed before it was saved has no ID. The caller holds mu.
-func (n *node) lockedAs() uint64 { return cmp.Or(n.info.ID, inode(&n.info)) }
+func (n *node) lockedAs() uint64 { return cmp.Or(n.info.ID, meta.Inode(&n.info)) }
 
 // keyFor says whose lock a request is about. The caller holds mu.
 func keyFor(n *node, in *fuse.LkIn) lockKey {
@@ -212,7 +213,7 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 		if holder != nil {
 			out.Lk = describeLock(holder.Range, 0) // Its process is on another machine.
 		}
-		if isElsewhere(err) {
+		if meta.IsElsewhere(err) {
 			return nil
 		}
 		return err
@@ -307,7 +308,7 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 	}
 	err = cmp.Or(f.storeHolding(l, f.handle(in.Fh)), f.showNewestToAll(ctx, n), f.showNewestWAL(ctx, l, r))
 	if err == nil {
-		err = f.showNewestMapped(ctx, l, kernel.Thread(in.Pid))
+		err = f.showNewestMapped(ctx, l, proc.Thread(in.Pid))
 	}
 	if err != nil && !wasHeld {
 		f.mu.Lock()
@@ -366,10 +367,10 @@ func (f *fileSystem) awaitUnlocks(ctx context.Context, l *fileLock) error {
 // identify sees to it that an open file has an entry, whose ID can name its locks.
 func (f *fileSystem) identify(ctx context.Context, n *node) error {
 	// The servers check the lock's path, so they must have any deferred rename.
-	if err := f.queue.drain(ctx); err != nil || f.infoOf(n).ID != 0 {
+	if err := f.queue.Drain(ctx); err != nil || f.infoOf(n).ID != 0 {
 		return err
 	}
-	if err := cmp.Or(f.flush(ctx, n), f.queue.drain(ctx)); err != nil || f.infoOf(n).ID != 0 {
+	if err := cmp.Or(f.flush(ctx, n), f.queue.Drain(ctx)); err != nil || f.infoOf(n).ID != 0 {
 		return err
 	}
 	return f.showNewest(ctx, n)
@@ -390,8 +391,8 @@ func (f *fileSystem) showNewestToAll(ctx context.Context, n *node) error {
 
 // showNewestMapped brings the other files up to date that a new holder may store to through a mapping. Their
 // pages are saved whole, so with old bytes in them they could only be refused: see pagesUndo.
-func (f *fileSystem) showNewestMapped(ctx context.Context, l *fileLock, holder kernel.Thread) error {
-	files := map[*node]kernel.FileID{}
+func (f *fileSystem) showNewestMapped(ctx context.Context, l *fileLock, holder proc.Thread) error {
+	files := map[*node]proc.FileID{}
 	f.mu.Lock()
 	for _, h := range f.handles {
 		if n := h.node; h.reads && h.writes && n.hasPages && !n.isNew && n.lockedAs() != l.key.file {
@@ -413,7 +414,7 @@ func (f *fileSystem) showNewestMapped(ctx context.Context, l *fileLock, holder k
 
 // showNewest brings an open file up to date for a program that has locked it.
 func (f *fileSystem) showNewest(ctx context.Context, n *node) error {
-	f.snapshot.expire()
+	f.snapshot.Expire()
 	f.mu.Lock()
 	rewrites := n.draft != nil && n.draft.truncated
 	f.mu.Unlock()
@@ -680,7 +681,7 @@ func (f *fileSystem) noteOutdated(ctx context.Context, n *node) error {
 	}
 	return n.with(ctx, func() error {
 		newest, err := f.newest(ctx, n)
-		if err != nil && !isMissing(err) {
+		if err != nil && !meta.IsMissing(err) {
 			return err
 		}
 		f.mu.Lock()
@@ -707,11 +708,11 @@ func (f *fileSystem) takeShared(ctx context.Context, l *fileLock, r client.Range
 			return true, nil
 		}
 		l.shared.SetPath(at)
-		if err := ask(ctx, r); !isElsewhere(err) {
+		if err := ask(ctx, r); !meta.IsElsewhere(err) {
 			return false, err
 		}
 		err := n.with(ctx, func() error { return f.relocate(ctx, n, at) })
-		if err != nil && !isMissing(err) {
+		if err != nil && !meta.IsMissing(err) {
 			return false, err
 		}
 	}

@@ -14,7 +14,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // This file finds the node for a name. The kernel detaches whatever is mounted on a name that comes
@@ -53,9 +54,9 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 	if f.isStranded(dir) {
 		return nil, syscall.ESTALE
 	}
-	n, err := f.lookup(ctx, kernel.Thread(who.Pid), dir, name)
+	n, err := f.lookup(ctx, proc.Thread(who.Pid), dir, name)
 	if n == nil && err == nil {
-		err = f.losses.explainMiss(path.Join(f.pathOf(dir), name))
+		err = f.losses.ExplainMiss(path.Join(f.pathOf(dir), name))
 	}
 	if n == nil {
 		return nil, err
@@ -79,7 +80,7 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 }
 
 // lookup returns the node for a name, with a new reference of the kernel's, or nil.
-func (f *fileSystem) lookup(ctx context.Context, thread kernel.Thread, dir *node, name string) (n *node, err error) {
+func (f *fileSystem) lookup(ctx context.Context, thread proc.Thread, dir *node, name string) (n *node, err error) {
 	f.mu.Lock()
 	f.retries.asked.note(thread, alias{dir, name})
 	f.mu.Unlock()
@@ -114,10 +115,10 @@ type finding struct {
 	info     *client.Info // nil for nothing
 	began    uint64       // the last serial before the read
 	fromView bool
-	thread   kernel.Thread // who asks
-	asked    time.Time     // and when
-	links    []alias       // the other names that it has for the same file: see asker.go
-	isRetry  bool          // it may be for the second try of an open
+	thread   proc.Thread // who asks
+	asked    time.Time   // and when
+	links    []alias     // the other names that it has for the same file: see asker.go
+	isRetry  bool        // it may be for the second try of an open
 	// hasCovers is set for a directory that the kernel has under another name, with something mounted in it.
 	hasCovers bool
 }
@@ -150,7 +151,7 @@ func (f *fileSystem) lookupSaved(ctx context.Context, found finding, awaitsClose
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	named := dir.children[name]
-	same := named != nil && found.info != nil && isSameEntry(&named.info, found.info)
+	same := named != nil && found.info != nil && meta.IsSameEntry(&named.info, found.info)
 	if named != nil && named.isNew {
 		return nil, errOvertaken
 	}
@@ -199,7 +200,7 @@ func (f *fileSystem) readName(ctx context.Context, found *finding) (err error) {
 	// Most lookups come before an open, so a small file's bytes come along,
 	// unless the last few were made by something like ls -l or git status.
 	fetch := f.unopened.Load() < 8
-	found.fromView = f.At == nil && f.snapshot.usable()
+	found.fromView = f.At == nil && f.snapshot.Usable()
 	found.info, found.path, err = f.readIn(ctx, f.source, found.dir, found.name, fetch)
 	if err == nil && found.fromView && f.needsConfirming(found) {
 		shown := found.info
@@ -239,7 +240,7 @@ func (f *fileSystem) giveName(n *node, found *finding) *node {
 // nodeForFile returns the node that can best stand for a version of a file, or nil. The caller holds mu.
 func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err error) {
 	nodes := f.nodesOf(found.info)
-	if named != nil && isSameEntry(&named.info, found.info) {
+	if named != nil && meta.IsSameEntry(&named.info, found.info) {
 		nodes = slices.Insert(nodes, 0, named) // so that it wins a tie
 	}
 	found.isRetry = f.retries.expects(found, slices.ContainsFunc(nodes, (*node).isOpen))
@@ -264,7 +265,7 @@ func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err e
 func (f *fileSystem) rank(n *node, found *finding) int {
 	info := found.info
 	switch {
-	case n.refused, n.appendsStuck, n.stranded, f.isFollowedLog(n), fileType(&n.info) != fileType(info):
+	case n.refused, n.appendsStuck, n.stranded, f.isFollowedLog(n), meta.FileType(&n.info) != meta.FileType(info):
 		return 0
 	case n.draft != nil:
 		return 3
@@ -321,13 +322,13 @@ func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) (*node,
 // that still has its name and mode. It says nothing of the times, which is enough
 // for a walk, as the kernel keeps no attributes. The caller is inside the gate.
 func (f *fileSystem) leaseConfirms(n *node) bool {
-	if n == nil || f.snapshot.usable() {
+	if n == nil || f.snapshot.Usable() {
 		return false
 	}
 	f.mu.Lock()
 	known, at := n.info, n.path()
 	f.mu.Unlock()
-	if !known.IsDir() || f.queue.decides(at) {
+	if !known.IsDir() || f.queue.Decides(at) {
 		return false
 	}
 	found, ok := f.client.Ancestor(at)

@@ -13,6 +13,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -25,9 +27,7 @@ func mountWithLostMkdir(t *testing.T) string {
 		t.Skip(err)
 	}
 	t.Cleanup(func() { m.Close(context.Background()) }) // It reports the loss.
-	m.fs.queue.mu.Lock()
-	m.fs.queue.losses.add(newTicket(actionMkdir, "/new"), errors.New("the lease was lost"))
-	m.fs.queue.mu.Unlock()
+	m.fs.losses.Add(writeback.NewTicket(writeback.ActionMkdir, "/new"), errors.New("the lease was lost"))
 	return dir
 }
 
@@ -58,8 +58,8 @@ func TestCallsBelowALostMkdirReportTheLoss(t *testing.T) {
 // The node is a working directory's. Another machine has made a directory of that name.
 func TestADirectoryWhoseMkdirWasLostIsNotTheOneThatHasItsName(t *testing.T) {
 	b := newLockBench(t)
-	info := client.Info{Mode: rootMode}
-	chooseInode(&info)
+	info := client.Info{Mode: meta.RootMode}
+	meta.ChooseInode(&info)
 	lost := b.fs.add(b.fs.nodes[fuse.FUSE_ROOT_ID], "new", info)
 	b.applyAsBob(client.Mkdir("/new", client.Attr{}))
 	header := fuse.InHeader{NodeId: lost.id}

@@ -6,12 +6,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
 
 // A draft is saved only onto the version that the mount knows to be the newest. This file decides
@@ -23,39 +23,17 @@ import (
 // errOvertakenDraft says that a draft can neither replace a newer version nor be merged with it.
 var errOvertakenDraft = errors.New("another machine has saved the file first, and these writes would undo that")
 
-// savesXattr holds a file's saveCounts.
-const savesXattr = "forkguard.saves"
-
-// saveCounts count those saves of a file that a truncation which was called earlier must not erase.
-type saveCounts struct {
-	Appends uint32 // in bytes
-	Edits   uint32 // by mounts that held a lock
-}
-
-var saveCountsSize = binary.Size(saveCounts{})
-
-func saveCountsOf(info *client.Info) (counts saveCounts) {
-	stored := make([]byte, saveCountsSize)
-	copy(stored, info.Xattrs[savesXattr])
-	_, _ = binary.Decode(stored, binary.BigEndian, &counts) // It has the right size.
-	return counts
-}
-
 // countSave returns the attribute's value once the draft has been saved onto a version, and whether it
 // counts. A rewrite is left to findFencedWrite, unless the file itself was locked, or a lock's own process has written it.
 func (d *draft) countSave(onto *client.Info, underLock bool) (value []byte, counted bool) {
-	counts := saveCountsOf(onto)
-	if d.appendedBytes > 0 {
-		counts.Appends += max(uint32(d.appendedBytes), 1)
-	}
+	counts := meta.SaveCountsOf(onto).WithAppend(d.appendedBytes)
 	if d.positioned && (d.locked || len(d.holders) > 0 || underLock && !d.isRewrite()) {
 		counts.Edits++
 	}
-	if counts == saveCountsOf(onto) {
-		return onto.Xattrs[savesXattr], false
+	if counts == meta.SaveCountsOf(onto) {
+		return onto.Xattrs[meta.SavesXattr], false
 	}
-	value, _ = binary.Append(nil, binary.BigEndian, counts) // It has a fixed size.
-	return value, true
+	return counts.Encode(), true
 }
 
 // isRewrite reports whether the draft has nothing of an earlier version.
@@ -95,11 +73,11 @@ func (f *fileSystem) newestOrShown(ctx context.Context, n *node) (client.Info, e
 	if onlyHere {
 		return shown, nil
 	}
-	newest, err := f.planned().stat(ctx, f.pathOf(n), false)
-	if isMissing(err) || err == nil && !isSameEntry(&newest, &known) {
+	newest, err := f.planned().Stat(ctx, f.pathOf(n), false)
+	if meta.IsMissing(err) || err == nil && !meta.IsSameEntry(&newest, &known) {
 		newest, err = f.newest(ctx, n)
 	}
-	if isMissing(err) {
+	if meta.IsMissing(err) {
 		return shown, nil
 	}
 	return newest, err
@@ -172,14 +150,14 @@ func (d *draft) isBare() bool { return len(d.written) == 0 }
 
 // mayReplace reports whether the draft may be saved as it is in place of a newer version, as the last to close.
 func (d *draft) mayReplace(newer *client.Info) bool {
-	carriesOldBytes := !d.isRewrite() && saveCountsOf(newer) != saveCountsOf(new(d.base.Info()))
+	carriesOldBytes := !d.isRewrite() && meta.SaveCountsOf(newer) != meta.SaveCountsOf(new(d.base.Info()))
 	return !d.isBare() && !carriesOldBytes && !d.isCutOvertaken(newer)
 }
 
 // overwritesAppends reports whether the draft has bytes where a newer version has appends that its writers never saw.
 func (d *draft) overwritesAppends(newer *client.Info) bool {
 	base := d.base.Info()
-	if d.isRewrite() || saveCountsOf(newer).Appends == saveCountsOf(&base).Appends {
+	if d.isRewrite() || meta.SaveCountsOf(newer).Appends == meta.SaveCountsOf(&base).Appends {
 		return false
 	}
 	beyond := d.after(base.Size)
@@ -201,7 +179,7 @@ func (d *draft) mayBeAppends() bool {
 // isCutOvertaken reports whether a newer version has something that the draft's truncation must not erase.
 // Until the draft has bytes of its own, that is any change: a program without a mount counts no saves.
 func (d *draft) isCutOvertaken(newer *client.Info) bool {
-	changed := saveCountsOf(newer) != saveCountsOf(&d.cut.of) || len(d.written) == 0 && newer.Tree != d.cut.of.Tree
+	changed := meta.SaveCountsOf(newer) != meta.SaveCountsOf(&d.cut.of) || len(d.written) == 0 && newer.Tree != d.cut.of.Tree
 	return d.truncated && !d.cut.stands && (changed || d.cut.fencedSince)
 }
 
@@ -241,7 +219,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 	if d := n.draft; d != nil && !n.isNew && !d.merges() && !d.mayBeAppends() && !d.isBare() {
 		newest, err := f.newest(ctx, n)
-		if isMissing(err) {
+		if meta.IsMissing(err) {
 			return nil // It is gone, and nothing is saved.
 		}
 		if err == nil {
@@ -408,7 +386,7 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 		return f.rebaseRewrite(ctx, n, newer)
 	}
 	f.mu.Lock()
-	if counted := saveCountsOf(&info) != saveCountsOf(&d.cut.of); !d.locked || !counted {
+	if counted := meta.SaveCountsOf(&info) != meta.SaveCountsOf(&d.cut.of); !d.locked || !counted {
 		n.yielded = &yieldedCut{cut: d.cut, handles: d.handles, counted: counted}
 	}
 	nothingLeft := len(d.written) == 0 && d.size <= info.Size && !d.byPath
@@ -441,7 +419,7 @@ func (f *fileSystem) rebaseEmptiedLog(ctx context.Context, d *draft, newer *clie
 
 // wasOnlyAppendedTo reports whether counted appends lead from a version to a newer one.
 func (f *fileSystem) wasOnlyAppendedTo(ctx context.Context, old *client.Info, newer *client.File) (bool, error) {
-	then, now := saveCountsOf(old), saveCountsOf(new(newer.Info()))
+	then, now := meta.SaveCountsOf(old), meta.SaveCountsOf(new(newer.Info()))
 	growth := newer.Info().Size - old.Size
 	if now.Edits != then.Edits || growth <= 0 || now.Appends-then.Appends != uint32(growth) {
 		return false, nil

@@ -23,6 +23,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/isolate"
 )
@@ -77,7 +78,7 @@ func runJob(ctx context.Context, text string) error {
 		return err
 	}
 	j.TempDir = j.Home
-	if err := mount.SaveDeferred(ctx, c, j.Home, slog.Default()); err != nil {
+	if err := writeback.SaveDeferred(ctx, c, j.Home, slog.Default()); err != nil {
 		return err
 	}
 	m, err := mount.Start(c, j.Dir, j.Options)

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"path"
 	"syscall"
 	"time"
@@ -15,6 +14,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/writeback"
 )
 
 // This file adds, removes and moves names. The kernel has looked each one up
@@ -44,26 +45,16 @@ func (f *fileSystem) newInfo(ctx context.Context, who caller, dir *node, name st
 	return info, f.client.MayWrite(ctx, at)
 }
 
-// chooseInode numbers an entry that is shown before it is saved.
-func chooseInode(info *client.Info) { setNumber(info, inodeXattr, 1<<62|rand.Uint64N(1<<62)) }
-
-func attrOf(info client.Info) client.Attr {
-	return client.Attr{
-		Mode: &info.Mode, UID: &info.UID, GID: &info.GID,
-		ModTime: &info.ModTime, AccessTime: &info.AccessTime, ChangeTime: &info.ChangeTime, Xattrs: info.Xattrs,
-	}
-}
-
 // make saves a new entry, which must not exist yet, and tells the kernel of it.
 func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out *fuse.EntryOut) error {
 	if f.Writeback {
-		chooseInode(&info)
+		meta.ChooseInode(&info)
 	}
 	return f.enter(ctx, 1, func() error {
 		at := path.Join(f.pathOf(dir), info.Name)
 		n := newNode(0, info)
 		t := creation(at, info)
-		t.made = n
+		t.Created = f.creationOf(n, at)
 		if f.deferChange(ctx, t, f.planIn(ctx, t, f.planCreate(ctx, at, info), dir)) {
 			n.ticket = t
 		} else if err := f.makeNow(ctx, n, dir); err != nil {
@@ -79,14 +70,14 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 }
 
 // creation returns the change that makes an entry with no content.
-func creation(at string, info client.Info) *ticket {
+func creation(at string, info client.Info) *writeback.Ticket {
 	switch {
 	case info.IsDir():
-		return newTicket(actionMkdir, at, client.Mkdir(at, attrOf(info)))
+		return writeback.NewTicket(writeback.ActionMkdir, at, client.Mkdir(at, meta.AttrOf(info)))
 	case info.Mode&fs.ModeSymlink != 0:
-		return newTicket(actionSymlink+info.Target, at, client.Symlink(at, info.Target, attrOf(info)).IfAbsent())
+		return writeback.NewTicket(writeback.ActionSymlink+info.Target, at, client.Symlink(at, info.Target, meta.AttrOf(info)).IfAbsent())
 	}
-	return newTicket(actionCreate, at, client.Write(at, nil, attrOf(info)).FromZone(info.Zone).IfAbsent())
+	return writeback.NewTicket(writeback.ActionCreate, at, client.Write(at, nil, meta.AttrOf(info)).FromZone(info.Zone).IfAbsent())
 }
 
 // makeNow saves the entry of a node that nobody else knows yet.
@@ -94,7 +85,7 @@ func (f *fileSystem) makeNow(ctx context.Context, n, dir *node) error {
 	var at string
 	saved, err := f.change(ctx, update{on: []*node{dir}, changes: func(paths []string) []client.Change {
 		at = path.Join(paths[0], n.info.Name)
-		return creation(at, n.info).changes
+		return creation(at, n.info).Changes
 	}})
 	if err != nil {
 		return err
@@ -104,14 +95,14 @@ func (f *fileSystem) makeNow(ctx context.Context, n, dir *node) error {
 	n.info.Version = saved.version
 	n.info.Epoch = saved.epoch
 	if n.info.IsDir() {
-		f.leaser.want(at) // Whoever makes a directory mostly fills it next.
+		f.queue.WantLease(at) // Whoever makes a directory mostly fills it next.
 	}
 	return nil
 }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
-		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, fs.ModeDir|goMode(in.Mode))
+		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, fs.ModeDir|meta.GoMode(in.Mode))
 		if err != nil {
 			return err
 		}
@@ -132,12 +123,12 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, h *fuse.InHeader, target
 
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
-		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, goMode(in.Mode))
+		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, meta.GoMode(in.Mode))
 		if err != nil {
 			return err
 		}
 		if kind := in.Mode & syscall.S_IFMT; kind != syscall.S_IFREG {
-			setNumber(&info, specialXattr, uint64(kind)<<32|uint64(in.Rdev))
+			meta.SetNumber(&info, meta.SpecialXattr, uint64(kind)<<32|uint64(in.Rdev))
 		}
 		return f.make(ctx, dir, info, out)
 	})
@@ -146,7 +137,7 @@ func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name str
 // Create saves nothing until the file is closed, unless it has to claim the name.
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
-		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, goMode(in.Mode))
+		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, meta.GoMode(in.Mode))
 		if err != nil {
 			return err
 		}
@@ -160,7 +151,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			return nil
 		}
 		replaces := in.Flags&(syscall.O_TRUNC|syscall.O_APPEND) == syscall.O_TRUNC
-		chooseInode(&info)
+		meta.ChooseInode(&info)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if dir.gone { // The lookup just before has found out.
@@ -218,7 +209,7 @@ func (f *fileSystem) removeName(ctx context.Context, n *node, name alias, change
 	}
 	names := f.countNames(n)
 	at := path.Join(f.pathOf(name.dir), name.name)
-	t := newTicket(actionRemove, at, change(at))
+	t := writeback.NewTicket(writeback.ActionRemove, at, change(at))
 	settled := n.isNew || f.deferChange(ctx, t, f.planIn(ctx, t, f.planRemove(ctx, n, at), name.dir))
 	if !settled {
 		_, err := f.conclude(ctx, update{on: append([]*node{name.dir}, f.viewedDirs(n)...), changes: func(paths []string) []client.Change {
@@ -264,7 +255,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		if r.node == r.replaced && from == to {
 			return nil // the file changed between the kernel's two lookups of one name
 		}
-		if r.replaced != nil && isSameEntry(new(f.infoOf(r.node)), new(f.infoOf(r.replaced))) {
+		if r.replaced != nil && meta.IsSameEntry(new(f.infoOf(r.node)), new(f.infoOf(r.replaced))) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			r.node.dropName(dir, from) // or each name would keep its own node
@@ -356,7 +347,7 @@ func (f *fileSystem) move(ctx context.Context, r *renaming, now time.Time) (epoc
 	}
 	dirs := []string{f.pathOf(r.from), f.pathOf(r.to)}
 	from, to := path.Join(dirs[0], r.oldName), path.Join(dirs[1], r.name)
-	t := &ticket{record: record{action: actionRename, paths: []string{from, to}}, changes: changes(dirs)}
+	t := writeback.NewRename(from, to, changes(dirs)...)
 	if f.deferFor(ctx, r.node, t, f.planIn(ctx, t, f.planRename(ctx, r, from, to, now), r.from, r.to)) {
 		return 0, nil
 	}

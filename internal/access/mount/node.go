@@ -12,6 +12,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
+	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
@@ -52,24 +54,24 @@ type node struct {
 	created      time.Time // the last of them
 	beforeCreate time.Time // its ChangeTime then
 
-	opens            int          // its handles, and the opens that are under way
-	writers, readers int          // the handles that can write, and those that cannot
-	executed         bool         // it was opened by execve, and is still open
-	file             *client.File // reads the saved version while the node is open
-	draft            *draft       // set while there is something to save; written under both locks
-	unsaved          client.Attr  // attributes to save with the draft
-	isNew            bool         // the draft is of a file that has no entry yet
-	openings         []opening    // who has opened it while it was new
-	refused          bool         // the draft is not shown to new opens: see refuse
-	lateness         lateness     // see lateedit.go
-	lateAfter        uint64       // the size of the history up to which no save makes it late
-	appended         bool         // the draft holds appended bytes, and nothing else
-	appendsStuck     bool         // their save has failed, so lookups get a node without them
-	passedBy         passing      // see look.go
-	ticket           *ticket      // its last deferred change
-	lastSave         *ticket      // and the last that had its contents
-	timer            *time.Timer  // will save them
-	checked          time.Time    // when info was last known to be of the newest version
+	opens            int               // its handles, and the opens that are under way
+	writers, readers int               // the handles that can write, and those that cannot
+	executed         bool              // it was opened by execve, and is still open
+	file             *client.File      // reads the saved version while the node is open
+	draft            *draft            // set while there is something to save; written under both locks
+	unsaved          client.Attr       // attributes to save with the draft
+	isNew            bool              // the draft is of a file that has no entry yet
+	openings         []opening         // who has opened it while it was new
+	refused          bool              // the draft is not shown to new opens: see refuse
+	lateness         lateness          // see lateedit.go
+	lateAfter        uint64            // the size of the history up to which no save makes it late
+	appended         bool              // the draft holds appended bytes, and nothing else
+	appendsStuck     bool              // their save has failed, so lookups get a node without them
+	passedBy         passing           // see look.go
+	ticket           *writeback.Ticket // its last deferred change
+	lastSave         *writeback.Ticket // and the last that had its contents
+	timer            *time.Timer       // will save them
+	checked          time.Time         // when info was last known to be of the newest version
 
 	// dropped has the handles whose writes were given up, and whether each was told.
 	dropped map[uint64]bool
@@ -233,23 +235,23 @@ func (f *fileSystem) enter(ctx context.Context, weight int64, do func() error) e
 			return err
 		}
 		// This was the first visit to a protected directory. The next view covers it.
-		f.snapshot.expire()
+		f.snapshot.Expire()
 	}
 }
 
 // renewSnapshot takes a new view if a call that began then may not use the old one.
 func (f *fileSystem) renewSnapshot(ctx context.Context, began time.Duration) error {
-	if !f.snapshot.due(began) {
+	if !f.snapshot.Due(began) {
 		return nil
 	}
 	if err := f.gate.Acquire(ctx, wholeGate); err != nil {
 		return err
 	}
 	defer f.gate.Release(wholeGate)
-	if !f.snapshot.due(began) {
+	if !f.snapshot.Due(began) {
 		return nil
 	}
-	return f.snapshot.advance(ctx)
+	return f.snapshot.Advance(ctx)
 }
 
 func (f *fileSystem) enterOnce(ctx context.Context, weight int64, do func() error) error {
@@ -343,3 +345,20 @@ func (f *fileSystem) invalidate(files map[alias]*node) {
 		}
 	}
 }
+
+// source returns where to read from now. The caller is inside the gate.
+func (f *fileSystem) source() source.Tree {
+	if f.queue.IsEmpty() {
+		return f.savedTree()
+	}
+	return f.queue.Over(f.savedTree)
+}
+
+func (f *fileSystem) savedTree() source.Tree {
+	if f.snapshot.Usable() {
+		return f.snapshot
+	}
+	return source.Fresh(f.client)
+}
+
+func (f *fileSystem) keeper() writeback.Keeper { return writeback.NewKeeper(f.client, f.TempDir) }

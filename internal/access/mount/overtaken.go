@@ -11,7 +11,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // A draft keeps its node at an old version, and the kernel has one size and one set of pages for all who use that node.
@@ -152,7 +153,7 @@ func (o overtaking) draftFitsOntoIt(ctx context.Context) (bool, error) {
 func (o overtaking) isSameText(ctx context.Context) (bool, error) {
 	d := o.node.draft
 	base := d.base.Info()
-	then, now := saveCountsOf(&base), saveCountsOf(&o.newer)
+	then, now := meta.SaveCountsOf(&base), meta.SaveCountsOf(&o.newer)
 	if now.Edits != then.Edits {
 		return o.newer.Size-base.Size >= int64(now.Appends-then.Appends), nil
 	}
@@ -176,7 +177,7 @@ func (o overtaking) disturbsReaders(ctx context.Context) bool {
 // showToStat corrects attributes that describe the draft alone. The kernel hands them to its caller, but
 // does not keep them: it ignores an answer if it was told to drop the attributes while it waited for that.
 // A writer whose bytes are yet to move is not told, since it would cut or map its descriptor by that size.
-func (o overtaking) showToStat(ctx context.Context, asker kernel.Thread, out *fuse.Attr) error {
+func (o overtaking) showToStat(ctx context.Context, asker proc.Thread, out *fuse.Attr) error {
 	if o.movesDraft() && o.node.draft.wasWrittenBy(asker.Process()) {
 		return nil
 	}
@@ -246,13 +247,13 @@ func (f *fileSystem) showUnderDraft(ctx context.Context, n *node, found *client.
 		began := f.serial
 		f.mu.Unlock()
 		newest, err := f.newest(ctx, n) // What was found may be older than this mount's last save.
-		if isMissing(err) || err == nil && !hides(&newest) {
+		if meta.IsMissing(err) || err == nil && !hides(&newest) {
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		f.snapshot.expire() // Nothing that is read afterwards may be older.
+		f.snapshot.Expire() // Nothing that is read afterwards may be older.
 		return overtaking{f, n, newest}.showToOpen(ctx, began)
 	})
 }

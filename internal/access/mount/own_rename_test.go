@@ -27,12 +27,15 @@ func (b logBench) deferRename(from, to string) {
 // saveQueue saves what is queued, and calls meanwhile once only the overlay knows the new IDs.
 func (b logBench) saveQueue(meanwhile func()) {
 	q := b.fs.queue
-	q.saved = func(batch []*ticket) {
-		meanwhile()
-		b.fs.noteSaved(batch)
+	first := q.Front(1)[0]
+	if created := first.Created; created != nil {
+		first.Created = func(id uint64) {
+			meanwhile()
+			created(id)
+		}
 	}
-	for !q.isEmpty() {
-		q.save(b.Context(), q.front(maxBatch))
+	for !q.IsEmpty() {
+		q.SaveFront(b.Context(), math.MaxInt)
 	}
 }
 
@@ -55,7 +58,7 @@ func TestAFileIsFollowedWhoseRenameWasSavedDuringARead(t *testing.T) {
 	b.saveQueue(func() {})
 	n := b.fs.child(b.walk("d"), "old")
 	b.deferRename("old", "new")
-	read, err := b.fs.planned().stat(t.Context(), "/d/new", false)
+	read, err := b.fs.planned().Stat(t.Context(), "/d/new", false)
 	b.check(err)
 	b.saveQueue(func() {})
 	b.fs.recognize(n, "/d/new", &read)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // The kernel caches a node's content in pages. This file keeps them in step with what the node shows.
@@ -171,14 +171,14 @@ func (f *fileSystem) dropWrittenPages(ctx context.Context, n *node, written clie
 }
 
 // startDrop has another thread drop some of n's pages. The context that it returns ends with that, or with ctx.
-func (f *fileSystem) startDrop(ctx context.Context, n *node, pages client.Extent) (context.Context, kernel.Thread) {
-	thread := make(chan kernel.Thread, 1)
+func (f *fileSystem) startDrop(ctx context.Context, n *node, pages client.Extent) (context.Context, proc.Thread) {
+	thread := make(chan proc.Thread, 1)
 	dropping, done := context.WithCancel(ctx)
 	go func() {
 		defer done()
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		thread <- kernel.CurrentThread()
+		thread <- proc.CurrentThread()
 		_ = f.conn.DropPages(n.id, pages.Start, pages.End) // It fails if the kernel has none.
 	}()
 	return dropping, <-thread
@@ -186,7 +186,7 @@ func (f *fileSystem) startDrop(ctx context.Context, n *node, pages client.Extent
 
 // awaitDropOrLockedPage returns when ctx ends, or when the thread that drops one of n's pages keeps waiting
 // for its lock, though no request but the caller's could hold that. Without /proc it waits for briefWait.
-func (f *fileSystem) awaitDropOrLockedPage(ctx context.Context, n *node, dropper kernel.Thread) {
+func (f *fileSystem) awaitDropOrLockedPage(ctx context.Context, n *node, dropper proc.Thread) {
 	const looks = 10
 	tick := time.NewTicker(time.Millisecond)
 	defer tick.Stop()

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
 
 // The kernel sends some appends in parts, and marks no last one. Another machine's append could follow any save. But the kernel
@@ -32,7 +33,9 @@ const (
 	callPause = 2 * time.Millisecond
 )
 
-func mayEndMidCall(info *client.Info) bool { return len(info.Xattrs[savesXattr]) == saveCountsSize+1 }
+func mayEndMidCall(info *client.Info) bool {
+	return len(info.Xattrs[meta.SavesXattr]) == meta.SaveCountsSize+1
+}
 
 // A callState says whether the call that made a node's last append may send more.
 type callState int
@@ -161,7 +164,7 @@ func (f *fileSystem) lockEnd(ctx context.Context, n *node) error {
 		if holder, err := lock.Test(ctx, endRange); err == nil && (holder == nil || holder.Range == endRange) {
 			return errEndIsLocked
 		}
-	case isElsewhere(err):
+	case meta.IsElsewhere(err):
 		if at := f.pathOf(n); f.relocate(ctx, n, at) == nil && f.pathOf(n) != at {
 			return errBehind
 		}

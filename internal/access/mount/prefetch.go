@@ -144,7 +144,7 @@ func (s *sweep) descend(dirs []string) bool {
 func (s *sweep) entries(dir string) (files []*client.Info, subdirs []string) {
 	_ = s.enter(s.ctx, 1, func() error {
 		room := int64(prefetchBytes)
-		_, err := s.source().list(s.ctx, dir, func(info client.Info) bool {
+		_, err := s.source().List(s.ctx, dir, func(info client.Info) bool {
 			cost := int64(leastFile)
 			if info.IsDir() {
 				subdirs = append(subdirs, path.Join(dir, info.Name))

@@ -10,7 +10,9 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/writeback"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // A program puts a file into place by giving it a name, and may do so before its close could tell it of a loss.
@@ -75,7 +77,7 @@ func (f *fileSystem) publishFile(ctx context.Context, n *node, replaces bool) er
 
 // isRotatedBy reports whether a thread that renames the draft's file is moving another program's log, and not publishing its own work.
 func (d *draft) isRotatedBy(thread uint32) bool {
-	return d.kept > 0 && !slices.ContainsFunc(kernel.Thread(thread).Lineage(), d.wasWrittenBy) && thread != 0
+	return d.kept > 0 && !slices.ContainsFunc(proc.Thread(thread).Lineage(), d.wasWrittenBy) && thread != 0
 }
 
 // loseMapped comes after a mapping's pages were refused. The kernel forgets them, and tells only the next program that
@@ -134,10 +136,10 @@ func (f *fileSystem) keepCopy(n *node, cause error) {
 	var dir string
 	err := f.scratch.checkRoom(d.size)
 	if err == nil {
-		dir, err = f.keeper().keepDraft("Writes to an open file were not saved: "+cause.Error(), at, io.NewSectionReader(draftReader{f.life, d}, 0, d.size))
+		dir, err = f.keeper().KeepDraft("Writes to an open file were not saved: "+cause.Error(), at, io.NewSectionReader(draftReader{f.life, d}, 0, d.size))
 	}
 	if err != nil {
-		discardKept(home, dir)
+		writeback.DiscardKept(home, dir)
 		f.Logger.Error("no copy of unsaved writes could be kept", "path", at, "error", err)
 		return
 	}
@@ -176,7 +178,7 @@ func (f *fileSystem) noteRelease(n *node, id uint64) {
 
 // noteOrphanedLoss records one of n's file. The caller holds mu.
 func (f *fileSystem) noteOrphanedLoss(n *node, reach lossReach) {
-	if file := inode(&n.info); !n.isNew {
+	if file := meta.Inode(&n.info); !n.isNew {
 		f.orphanedLosses[file] = orphanedLoss{max(f.orphanedLosses[file].reach, reach), n.path()}
 	}
 }
@@ -187,7 +189,7 @@ func (f *fileSystem) reportOrphanedLoss(n *node, call lossReach) error {
 	defer f.mu.Unlock()
 	var err error
 	for file, loss := range f.orphanedLosses {
-		if loss.reach >= call && (file == inode(&n.info) || n.info.IsDir() && isWithin(loss.path, n.path())) {
+		if loss.reach >= call && (file == meta.Inode(&n.info) || n.info.IsDir() && meta.IsWithin(loss.path, n.path())) {
 			delete(f.orphanedLosses, file)
 			err = errDropped
 		}
@@ -198,6 +200,6 @@ func (f *fileSystem) reportOrphanedLoss(n *node, call lossReach) error {
 // forgetOrphanedLoss comes after a program has written n's file anew. The caller holds mu.
 func (f *fileSystem) forgetOrphanedLoss(n *node) {
 	if len(f.orphanedLosses) > 0 {
-		delete(f.orphanedLosses, inode(&n.info))
+		delete(f.orphanedLosses, meta.Inode(&n.info))
 	}
 }

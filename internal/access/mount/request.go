@@ -12,7 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // signalPoll is how often a call that waits looks whether it should give up.
@@ -74,9 +74,9 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	c := &call{ctx: ctx, cancel: cancel, interrupt: interrupt, pid: h.Pid}
 	f.mu.Lock()
 	n := f.nodes[h.NodeId]
-	isStale := n == nil || f.refusesAsStranded(n, h.Opcode) || n.hasMisled(kernel.Thread(h.Pid))
+	isStale := n == nil || f.refusesAsStranded(n, h.Opcode) || n.hasMisled(proc.Thread(h.Pid))
 	if n != nil {
-		f.noteUse(n, kernel.Thread(h.Pid))
+		f.noteUse(n, proc.Thread(h.Pid))
 	}
 	f.calls[c] = struct{}{}
 	if !f.watching {
@@ -98,7 +98,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	}
 	status := f.status(err)
 	if h.Opcode == opOpen {
-		f.noteOpen(n, kernel.Thread(h.Pid), status, err)
+		f.noteOpen(n, proc.Thread(h.Pid), status, err)
 	}
 	return status
 }
@@ -124,7 +124,7 @@ func awaitStop(ctx context.Context, interrupt <-chan struct{}, pid uint32, fatal
 	defer tick.Stop()
 	for {
 		var unsure <-chan struct{}
-		if status := kernel.Thread(pid).Status(); status == nil {
+		if status := proc.Thread(pid).Status(); status == nil {
 			unsure = interrupt
 		} else if isToldToStop(status, fatalOnly) {
 			return

@@ -11,7 +11,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // An open is refused with ESTALE if others have opened its node at an older version. The kernel then looks the name up
@@ -23,9 +24,9 @@ const hiddenRetryTime = 5 * time.Second
 
 // retries has the calls that the kernel may yet try again. It is guarded by fileSystem.mu.
 type retries struct {
-	byThread map[kernel.Thread]*node // what each was refused, until its next open
-	hidden   map[uint64]race         // by the file's ID
-	asked    *lastAsked              // for lookups that may be a rename's: see asker.go
+	byThread map[proc.Thread]*node // what each was refused, until its next open
+	hidden   map[uint64]race       // by the file's ID
+	asked    *lastAsked            // for lookups that may be a rename's: see asker.go
 }
 
 // A race is when a file was last seen to change while it was open.
@@ -38,14 +39,14 @@ func (r race) isOver() bool { return time.Since(r.at) >= hiddenRetryTime }
 
 func newRetries() retries {
 	return retries{
-		byThread: map[kernel.Thread]*node{},
+		byThread: map[proc.Thread]*node{},
 		hidden:   map[uint64]race{},
-		asked:    &lastAsked{byThread: map[kernel.Thread]askedNames{}},
+		asked:    &lastAsked{byThread: map[proc.Thread]askedNames{}},
 	}
 }
 
 // noteOpen records how an open of n has ended.
-func (f *fileSystem) noteOpen(n *node, thread kernel.Thread, status fuse.Status, cause error) {
+func (f *fileSystem) noteOpen(n *node, thread proc.Thread, status fuse.Status, cause error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	r := f.retries
@@ -59,7 +60,7 @@ func (f *fileSystem) noteOpen(n *node, thread kernel.Thread, status fuse.Status,
 		maps.DeleteFunc(r.hidden, func(_ uint64, last race) bool { return last.isOver() })
 		r.hidden[n.info.ID] = race{time.Now(), n.info.Tree}
 	case !tookNoName:
-		maps.DeleteFunc(r.byThread, func(other kernel.Thread, _ *node) bool { return other.HasEnded() })
+		maps.DeleteFunc(r.byThread, func(other proc.Thread, _ *node) bool { return other.HasEnded() })
 		r.byThread[thread] = n
 	}
 }
@@ -68,7 +69,7 @@ func (f *fileSystem) noteOpen(n *node, thread kernel.Thread, status fuse.Status,
 func (r retries) expects(found *finding, isOpen bool) bool {
 	if found.thread != 0 {
 		refused := r.byThread[found.thread]
-		return refused != nil && (refused.name == found.name || isSameEntry(&refused.info, found.info))
+		return refused != nil && (refused.name == found.name || meta.IsSameEntry(&refused.info, found.info))
 	}
 	last := r.hidden[found.info.ID]
 	if last.isOver() {

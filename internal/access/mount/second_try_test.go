@@ -11,13 +11,14 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
 )
 
 // newStaleBench returns a bench with a stale view, whose file has content.
 func newStaleBench(t *testing.T) lockBench {
 	b := newLockBench(t)
 	b.saveAsBob("/lock", "first")
-	b.fs.snapshot = &snapshot{client: b.fs.client, age: maxAge, lastUpdate: b.fs.client.LastUpdate()}
+	b.fs.snapshot = source.NewSnapshot(b.fs.client, nil, source.MaxAge)
 	return b
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/home"
 )
@@ -46,7 +47,7 @@ func TestACopyOfUnsavedWritesIsEncrypted(t *testing.T) {
 	_, status := b.fs.Write(nil, b.openToWrite(b.file), []byte(text))
 	b.wantOK(status)
 	b.fs.keepCopy(b.file, client.ErrLockLost)
-	if len(Unsaved(b.fs.TempDir)) == 0 {
+	if len(writeback.Unsaved(b.fs.TempDir)) == 0 {
 		t.Fatal("no copy was kept")
 	}
 	if found := b.filesWith(b.fs.TempDir, text); len(found) > 0 {
@@ -58,17 +59,4 @@ func TestACopyOfUnsavedWritesIsEncrypted(t *testing.T) {
 func (b lockBench) usePassphrase() {
 	b.fs.TempDir = b.TempDir()
 	b.check(home.Dir(b.fs.TempDir).SetKey(format.NewPrivateKey([32]byte{}), []byte("words")))
-}
-
-func TestTheRecordOfALossIsEncrypted(t *testing.T) {
-	const at = "/the-name-of-a-secret"
-	b := newLockBench(t)
-	b.usePassphrase()
-	b.check(newQueue(b.fs.client, b.fs.Options, nil).keep(&lossError{report: at}, []*ticket{newTicket(actionWrite, at)}))
-	if found := b.filesWith(b.fs.TempDir, at); len(found) > 0 {
-		t.Errorf("%v show the name", found)
-	}
-	if b.fs.keeper().loadLosses().byPath[at].err == nil {
-		t.Error("the next mount does not know the path")
-	}
 }

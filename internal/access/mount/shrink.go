@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // The kernel pads a file with zeros up to the size that it has, and no notice lowers that. So when a node
@@ -241,7 +242,7 @@ func detached(ctx context.Context, call func() error) error {
 
 // lookupForSync answers the lookup by which kernel.Conn.SyncSize or Size reaches a node, and reports whether this is one.
 func (f *fileSystem) lookupForSync(thread uint32, name string, out *fuse.EntryOut) bool {
-	if !kernel.Thread(thread).IsAsker() && !kernel.Thread(thread).IsCaller() {
+	if !kernel.IsAsker(proc.Thread(thread)) && !kernel.IsCaller(proc.Thread(thread)) {
 		return false
 	}
 	id, ok := kernel.NodeNamed(name)

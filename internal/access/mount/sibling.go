@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
 
 // A file gets a further node when another machine has saved a version which the descriptors
@@ -42,7 +43,7 @@ func (f *fileSystem) enrol(n *node) {
 			n.number = siblings[0].number
 		}
 		if n.chosen == 0 && f.Writeback {
-			n.chosen = numberIn(&n.info, inodeXattr)
+			n.chosen = meta.NumberIn(&n.info, meta.InodeXattr)
 			f.byChosen.add(n.chosen, n)
 		}
 		f.byID.add(n.info.ID, n)
@@ -78,7 +79,7 @@ func (x nodeIndex) remove(number uint64, n *node) {
 // entry of their own, so one counts only within a zone and a protected directory. The caller holds mu.
 func (f *fileSystem) nodesOf(info *client.Info) (nodes []*node) {
 	candidates := slices.Clip(f.byID[info.ID])
-	for _, n := range f.byChosen[numberIn(info, inodeXattr)] {
+	for _, n := range f.byChosen[meta.NumberIn(info, meta.InodeXattr)] {
 		if !n.isNew && (info.ID == 0 || n.info.ID == 0) {
 			candidates = append(candidates, n)
 		}

@@ -12,7 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // The kernel keeps a size for each node, which is old if another machine has appended. This
@@ -147,7 +148,7 @@ func (f *fileSystem) placeWrite(n *node, in *fuse.WriteIn) (placement, error) {
 		return placedAtOffset, nil
 	}
 	mayOvertakeAPart := in.Flags&syscall.O_DIRECT != 0
-	switch flags := kernel.Thread(in.Pid).WriteFlags(); {
+	switch flags := proc.Thread(in.Pid).WriteFlags(); {
 	case flags&unix.RWF_APPEND != 0:
 		return placedAtEnd, nil
 	case flags&unix.RWF_NOAPPEND != 0:
@@ -188,7 +189,7 @@ func (f *fileSystem) noteGrowth(n *node, from int64) {
 func (f *fileSystem) noteTakenRoom(n *node, rebased *draft) {
 	old, newer := n.draft.base.Info(), rebased.base.Info()
 	taken := client.Extent{Start: old.Size, End: min(rebased.kept, n.draft.size)}
-	if rebased.positioned && !n.draft.mayBeAppends() && taken.Start < taken.End && saveCountsOf(&old).Appends != saveCountsOf(&newer).Appends {
+	if rebased.positioned && !n.draft.mayBeAppends() && taken.Start < taken.End && meta.SaveCountsOf(&old).Appends != meta.SaveCountsOf(&newer).Appends {
 		f.noteFormerEnd(n, formerEnd{offset: old.Size, taken: taken})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/loopdisk"
 	"forkguard.dev/forkguard/internal/sys/diskspace"
 )
 
@@ -146,7 +147,7 @@ func TestManyDraftsShareOneBudgetOfMemoryAndOneDescriptor(t *testing.T) {
 }
 
 func TestDraftsLeaveRoomInTheHomeAndGiveTheirsBack(t *testing.T) {
-	home, _ := newDisk(t)
+	home, _ := loopdisk.New(t)
 	shared := newScratch(home)
 	fill := func(d *draft) {
 		var err error

@@ -6,6 +6,7 @@ import (
 	"context"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
 
 // A stale view may show old data, but never chooses what is changed or locked. Three rules keep that:
@@ -56,7 +57,7 @@ func (f *fileSystem) confirmViewed(ctx context.Context, n *node) error {
 		_, err := f.read(ctx, f.planned, n, false)
 		return err
 	})
-	if isMissing(err) {
+	if meta.IsMissing(err) {
 		return nil
 	}
 	return err
@@ -69,13 +70,13 @@ func (f *fileSystem) expireIfChanged(shown, found *client.Info) {
 		return
 	}
 	if shown == nil || found == nil || shown.Version != found.Version || shown.Tree != found.Tree || shown.Links != found.Links {
-		f.snapshot.expire()
+		f.snapshot.Expire()
 	}
 }
 
 // expireIfNewer comes before n learns from a read that may be fresher than the view. The caller is inside the gate.
 func (f *fileSystem) expireIfNewer(n *node, found *client.Info) {
-	if f.snapshot.isBefore(found.Epoch) {
+	if f.snapshot.IsBefore(found.Epoch) {
 		f.expireIfChanged(new(f.infoOf(n)), found)
 	}
 }

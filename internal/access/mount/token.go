@@ -4,21 +4,20 @@ package mount
 
 import (
 	"context"
-	"iter"
-	"path"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
 )
 
 // listVisible lists a directory, or only the ways to a token's directories if a job may see no more of it.
 func (f *fileSystem) listVisible(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	way := f.client.WayThrough(dir)
 	if way == nil {
-		return f.source().list(ctx, dir, each)
+		return f.source().List(ctx, dir, each)
 	}
-	source := f.source()
-	stat := func(at string) (client.Info, error) { return source.stat(ctx, at, false) }
-	for info, err := range listWay(dir, way, stat) {
+	tree := f.source()
+	stat := func(at string) (client.Info, error) { return tree.Stat(ctx, at, false) }
+	for info, err := range source.ListWay(dir, way, stat) {
 		if err != nil {
 			return client.Info{}, err
 		}
@@ -27,16 +26,4 @@ func (f *fileSystem) listVisible(ctx context.Context, dir string, each func(clie
 		}
 	}
 	return stat(dir)
-}
-
-// listWay yields those of some names in a directory that exist.
-func listWay(dir string, way []string, stat func(string) (client.Info, error)) iter.Seq2[client.Info, error] {
-	return func(yield func(client.Info, error) bool) {
-		for _, name := range way {
-			info, err := stat(path.Join(dir, name))
-			if !isMissing(err) && !yield(info, err) {
-				return
-			}
-		}
-	}
 }

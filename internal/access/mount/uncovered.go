@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -100,7 +101,7 @@ func (c *coverList) errorFor(at string) error {
 // checkUncovered fails if a name in dir, or dir itself for "", has lost its cover.
 func (f *fileSystem) checkUncovered(dir *node, name string) error {
 	for _, lost := range f.covers.lostPaths() {
-		if isWithin(path.Join(f.pathOf(dir), name), lost) {
+		if meta.IsWithin(path.Join(f.pathOf(dir), name), lost) {
 			return f.covers.errorFor(lost)
 		}
 	}

@@ -9,11 +9,13 @@ import (
 	"errors"
 	"maps"
 	"path"
-	"slices"
-	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
+	"forkguard.dev/forkguard/internal/access/writeback"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // This file decides which changes Options.Writeback may defer. It defers one only
@@ -21,83 +23,35 @@ import (
 // succeed. Any other change waits for the queue and is then saved at once, so that
 // the servers give the answer.
 
-const (
-	actionMkdir   = "mkdir"
-	actionCreate  = "create"
-	actionSymlink = "symlink to "
-	actionWrite   = "write"
-	actionSetAttr = "set attributes"
-	actionRename  = "rename"
-	actionRemove  = "remove"
-)
-
-// A plan checks a change against the tree as the queue will leave it. It returns
-// the change's effects, or nil if it cannot be sure that the change will succeed.
-type plan func() []effect
-
 // deferChange queues t if that is allowed, and reports whether it did. The caller
 // is inside the gate.
-func (f *fileSystem) deferChange(ctx context.Context, t *ticket, check plan) bool {
+func (f *fileSystem) deferChange(ctx context.Context, t *writeback.Ticket, check writeback.Plan) bool {
 	if f.queue == nil || len(f.heldLocks()) > 0 {
 		return false
 	}
-	failures, err := f.queue.awaitRoom(ctx)
-	if err != nil {
-		return false
-	}
-	for _, at := range t.paths {
-		lease := f.client.Owned(at)
-		if lease == nil {
-			f.leaser.want(path.Dir(at))
-			return false
-		}
-		t.leases = append(t.leases, lease)
-	}
-	if !f.client.Permits(ctx, t.paths...) {
-		return false
-	}
-	f.leaser.noteUse(t.leases)
-	claim := f.queue.claim(t.paths)
-	defer f.queue.withdraw(claim)
-	effects := check()
-	if effects == nil || t.complete(ctx, f.planned(), effects) != nil || f.scratch.checkRoom(t.bytes()) != nil {
-		return false
-	}
 	f.noteMaker(t, authorOf(ctx).thread)
-	unfenced := t.changes
-	t.changes = slices.Clone(t.changes)
-	for _, lease := range t.leases {
-		t.changes[0] = t.changes[0].Under(lease)
-	}
-	if last := effects[len(effects)-1]; last.isTouch {
-		t.changes[0] = t.changes[0].At(last.info.ChangeTime) // Programs are shown that from now on.
-	}
-	if f.queue.add(t, claim, effects, failures) {
-		return true
-	}
-	t.changes = unfenced // The caller saves it at once, which must not need a lease that has ended.
-	return false
+	return f.queue.Offer(ctx, t, check)
 }
 
 // noteMaker records whose fsync must report it if t is not saved.
-func (f *fileSystem) noteMaker(t *ticket, thread uint32) {
+func (f *fileSystem) noteMaker(t *writeback.Ticket, thread uint32) {
 	if thread == 0 {
 		return
 	}
 	if process := f.processOf(thread); process != 0 {
-		t.processes = appendNew(t.processes, process)
+		t.AddMaker(process)
 	}
 }
 
 // deferFor is deferChange for a change to n, whose fsync reports if it fails.
-func (f *fileSystem) deferFor(ctx context.Context, n *node, t *ticket, check plan) bool {
+func (f *fileSystem) deferFor(ctx context.Context, n *node, t *writeback.Ticket, check writeback.Plan) bool {
 	if !f.deferChange(ctx, t, check) {
 		return false
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.ticket = t
-	if t.action == actionWrite {
+	if t.Action == writeback.ActionWrite {
 		n.lastSave = t
 	}
 	return true
@@ -114,57 +68,57 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 	at := n.path()
 	isNew, dir := n.isNew, n.parent
 	base := n.onto()
-	t := newTicket(actionWrite, at, writeOf(at, content, attr, n.info))
-	t.content = content
-	t.file = f.client.OpenContent(n.info, content)
+	t := writeback.NewTicket(writeback.ActionWrite, at, meta.WriteOf(at, content, attr, n.info))
+	t.Content = content
+	t.File = f.client.OpenContent(n.info, content)
 	if d := n.draft; !d.positioned && !d.byPath && n.unsaved.Mode == nil {
-		t.appended = d.size - d.kept
+		t.Appended = d.size - d.kept
 	}
 	f.mu.Unlock()
-	t.data = make([]byte, n.draft.size)
-	if _, err := n.draft.ReadAt(ctx, t.data, 0); err != nil {
+	t.Data = make([]byte, n.draft.size)
+	if _, err := n.draft.ReadAt(ctx, t.Data, 0); err != nil {
 		return false
 	}
 	for _, thread := range n.draft.threads {
 		f.noteMaker(t, thread)
 	}
 	if isNew {
-		t.made = n
-		t.changes[0] = t.changes[0].IfAbsent()
-		info := t.file.Info()
+		t.Created = f.creationOf(n, at)
+		t.Changes[0] = t.Changes[0].IfAbsent()
+		info := t.File.Info()
 		info.Name = path.Base(at)
-		apply(&info, attr, *attr.ChangeTime)
+		meta.Apply(&info, attr, *attr.ChangeTime)
 		return f.deferFor(ctx, n, t, f.planIn(ctx, t, f.planCreate(ctx, at, info), dir))
 	}
-	return f.deferFor(ctx, n, t, func() []effect {
+	return f.deferFor(ctx, n, t, func() []writeback.Effect {
 		found := f.entryOf(ctx, n, at)
 		if found == nil || found.Tree != base.Tree || !maps.EqualFunc(found.Xattrs, base.Xattrs, bytes.Equal) {
 			return nil
 		}
-		t.changes = append(t.changes, f.conditionsOn(n, at)...)
+		t.Changes = append(t.Changes, f.conditionsOn(n, at)...)
 		info := found.WithContent(content)
-		apply(&info, attr, *attr.ChangeTime)
-		return []effect{{path: at, info: &info}}
+		meta.Apply(&info, attr, *attr.ChangeTime)
+		return []writeback.Effect{{Path: at, Info: &info}}
 	})
 }
 
 // planned is the tree as the queue will leave it. It is never stale.
-func (f *fileSystem) planned() source {
+func (f *fileSystem) planned() source.Tree {
 	if f.queue == nil {
-		return fresh{f.client}
+		return source.Fresh(f.client)
 	}
-	return withOverlay{queue: f.queue, saved: func() source { return fresh{f.client} }}
+	return f.queue.Planned()
 }
 
 // planIn is a plan that holds only if the directories of t's paths are dirs. It makes t conditional on that too.
-func (f *fileSystem) planIn(ctx context.Context, t *ticket, check plan, dirs ...*node) plan {
-	return func() []effect {
+func (f *fileSystem) planIn(ctx context.Context, t *writeback.Ticket, check writeback.Plan, dirs ...*node) writeback.Plan {
+	return func() []writeback.Effect {
 		for i, dir := range dirs {
-			at := path.Dir(t.paths[i])
+			at := path.Dir(t.Paths[i])
 			if !dir.isRoot() && f.entryOf(ctx, dir, at) == nil {
 				return nil
 			}
-			t.changes = append(t.changes, f.conditionsOn(dir, at)...)
+			t.Changes = append(t.Changes, f.conditionsOn(dir, at)...)
 		}
 		return check()
 	}
@@ -172,33 +126,33 @@ func (f *fileSystem) planIn(ctx context.Context, t *ticket, check plan, dirs ...
 
 // touching adds to effects that the directories of their paths change their times,
 // and gain a number of subdirectories.
-func (f *fileSystem) touching(ctx context.Context, subdirs int, effects ...effect) []effect {
+func (f *fileSystem) touching(ctx context.Context, subdirs int, effects ...writeback.Effect) []writeback.Effect {
 	now := time.Now()
 	for _, e := range effects {
-		at := path.Dir(e.path)
-		dir, err := f.planned().stat(ctx, at, false)
+		at := path.Dir(e.Path)
+		dir, err := f.planned().Stat(ctx, at, false)
 		if err != nil || !dir.IsDir() {
 			return nil
 		}
 		dir.ModTime = now
 		dir.ChangeTime = now
-		dir.Links = linkCount(&dir) + subdirs
-		effects = append(effects, effect{path: at, info: &dir, isTouch: true})
+		dir.Links = meta.LinkCount(&dir) + subdirs
+		effects = append(effects, writeback.Effect{Path: at, Info: &dir, IsTouch: true})
 	}
 	return effects
 }
 
 // planCreate is the plan for a new entry.
-func (f *fileSystem) planCreate(ctx context.Context, at string, info client.Info) plan {
-	return func() []effect {
-		if _, err := f.planned().stat(ctx, at, false); !errors.Is(err, client.ErrNotExist) {
+func (f *fileSystem) planCreate(ctx context.Context, at string, info client.Info) writeback.Plan {
+	return func() []writeback.Effect {
+		if _, err := f.planned().Stat(ctx, at, false); !errors.Is(err, client.ErrNotExist) {
 			return nil
 		}
 		subdirs := 0
 		if info.IsDir() {
 			subdirs = 1
 		}
-		return f.touching(ctx, subdirs, effect{path: at, info: &info})
+		return f.touching(ctx, subdirs, writeback.Effect{Path: at, Info: &info})
 	}
 }
 
@@ -206,56 +160,56 @@ func (f *fileSystem) planCreate(ctx context.Context, at string, info client.Info
 // It is nil for a linked file too, whose other names the overlay cannot find.
 func (f *fileSystem) entryOf(ctx context.Context, n *node, at string) *client.Info {
 	known := f.infoOf(n)
-	found, err := f.planned().stat(ctx, at, false)
-	if err != nil || found.IsLinked() || !isSameEntry(&found, &known) {
+	found, err := f.planned().Stat(ctx, at, false)
+	if err != nil || found.IsLinked() || !meta.IsSameEntry(&found, &known) {
 		return nil
 	}
 	found.Epoch = max(found.Epoch, known.Epoch)
 	return &found
 }
 
-func (f *fileSystem) planSetAttr(ctx context.Context, t *ticket, n *node, attr client.Attr) plan {
-	return func() []effect {
-		at := t.paths[0]
-		t.changes = append(t.changes, f.conditionsOn(n, at)...)
+func (f *fileSystem) planSetAttr(ctx context.Context, t *writeback.Ticket, n *node, attr client.Attr) writeback.Plan {
+	return func() []writeback.Effect {
+		at := t.Paths[0]
+		t.Changes = append(t.Changes, f.conditionsOn(n, at)...)
 		info := f.entryOf(ctx, n, at)
 		if info == nil {
 			return nil
 		}
-		apply(info, attr, *attr.ChangeTime)
-		return []effect{{path: at, info: info}}
+		meta.Apply(info, attr, *attr.ChangeTime)
+		return []writeback.Effect{{Path: at, Info: info}}
 	}
 }
 
-func (f *fileSystem) planRemove(ctx context.Context, n *node, at string) plan {
-	return func() []effect {
+func (f *fileSystem) planRemove(ctx context.Context, n *node, at string) writeback.Plan {
+	return func() []writeback.Effect {
 		info := f.entryOf(ctx, n, at)
 		if info == nil {
 			return nil
 		}
 		if !info.IsDir() {
-			return f.touching(ctx, 0, effect{path: at})
+			return f.touching(ctx, 0, writeback.Effect{Path: at})
 		}
 		empty := true
-		_, err := f.planned().list(ctx, at, func(client.Info) bool {
+		_, err := f.planned().List(ctx, at, func(client.Info) bool {
 			empty = false
 			return false
 		})
 		if err != nil || !empty {
 			return nil
 		}
-		return f.touching(ctx, -1, effect{path: at})
+		return f.touching(ctx, -1, writeback.Effect{Path: at})
 	}
 }
 
 // planRename defers no move of a directory, since the overlay goes by paths.
-func (f *fileSystem) planRename(ctx context.Context, r *renaming, from, to string, now time.Time) plan {
-	return func() []effect {
+func (f *fileSystem) planRename(ctx context.Context, r *renaming, from, to string, now time.Time) writeback.Plan {
+	return func() []writeback.Effect {
 		moved := f.entryOf(ctx, r.node, from)
 		if moved == nil || moved.IsDir() {
 			return nil
 		}
-		target, err := f.planned().stat(ctx, to, false)
+		target, err := f.planned().Stat(ctx, to, false)
 		mayReplace := err == nil && !target.IsDir() && !target.IsLinked() && !r.noReplace
 		if !mayReplace && !errors.Is(err, client.ErrNotExist) {
 			return nil
@@ -266,160 +220,91 @@ func (f *fileSystem) planRename(ctx context.Context, r *renaming, from, to strin
 		moved.Name = r.name
 		moved.ChangeTime = now
 		moved.Version = 0 // see noteSeen
-		return f.touching(ctx, 0, effect{path: from}, effect{path: to, info: moved})
+		return f.touching(ctx, 0, writeback.Effect{Path: from}, writeback.Effect{Path: to, Info: moved})
 	}
 }
 
-// noteSaved is called with the deferred changes that an update has saved.
-func (f *fileSystem) noteSaved(batch []*ticket) {
-	f.snapshot.noteUpdate()
-	for _, t := range batch {
-		if t.made != nil {
-			f.learnEnclosure(f.life, t.made, t.paths[0])
+// creationOf returns what is called once the deferred creation of n at a path has been saved.
+func (f *fileSystem) creationOf(n *node, at string) func(id uint64) {
+	return func(id uint64) {
+		f.learnEnclosure(f.life, n, at)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.identified = f.next()
+		for _, n := range appendNew(f.nodesOf(&n.info), n) {
+			n.info.ID = cmp.Or(n.info.ID, id)
+			if n.seen.Epoch == 0 { // A lookup may have found it under a later name already.
+				n.seen.Path = at
+			}
+			f.enrol(n)
 		}
+	}
+}
+
+// openQueue lets the mount defer changes, which wait until the queue is started.
+func (f *fileSystem) openQueue(keepBusy func() (release func(), err error)) (err error) {
+	f.queue, err = writeback.Open(f.life, writeback.Config{
+		Client: f.client, Home: f.TempDir, Logger: f.Logger, Losses: f.losses, View: f.snapshot,
+		KeepBusy: keepBusy, CheckRoom: f.scratch.checkRoom,
+	})
+	return err
+}
+
+// checkEarlier comes before a removal, a rename or a link that is not deferred. It waits
+// for the queue, and fails if the call could rest on changes that were not saved: if one
+// fails meanwhile, or if no fsync has reported an earlier failure to those concerned.
+func (f *fileSystem) checkEarlier(ctx context.Context) error {
+	return cmp.Or(f.queue.DrainOrFail(ctx), f.losses.Unheard())
+}
+
+// syncDeferred is the part of an fsync that waits for the queue. It also reports, once,
+// if the last deferred change to n was not saved.
+func (f *fileSystem) syncDeferred(ctx context.Context, n *node, thread uint32) error {
+	if f.queue == nil && f.losses.IsEmpty() {
+		return nil
 	}
 	f.mu.Lock()
+	last, lastSave := n.ticket, n.lastSave
+	at := n.path()
+	f.mu.Unlock()
+	if err := f.queue.Drain(ctx); err != nil {
+		return err
+	}
+	err := cmp.Or(f.losses.Report(at, f.processOf(thread)), f.takeBackLostSave(ctx, n, lastSave))
+	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, t := range batch {
-		if t.made != nil {
-			f.identified = f.next()
-			for _, n := range appendNew(f.nodesOf(&t.made.info), t.made) {
-				n.info.ID = cmp.Or(n.info.ID, t.id)
-				if n.seen.Epoch == 0 { // A lookup may have found it under a later name already.
-					n.seen.Path = t.paths[0]
-				}
-				f.enrol(n)
-			}
+	if last == nil {
+		return err
+	}
+	if n.ticket == last {
+		n.ticket = nil
+	}
+	return cmp.Or(err, last.Err)
+}
+
+// takeBackLostSave fails if a deferred save of n, which may be nil, was lost. From then on n shows
+// the version that is saved. A file that was never created has none, so each of its fsyncs fails.
+func (f *fileSystem) takeBackLostSave(ctx context.Context, n *node, save *writeback.Ticket) error {
+	if save == nil || save.Err == nil {
+		return nil
+	}
+	defer f.showSaved(ctx, n)
+	if f.infoOf(n).ID != 0 && n.with(ctx, func() error { return f.catchUp(ctx, n) }) == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if n.lastSave == save {
+			n.lastSave = nil
 		}
 	}
+	return save.Err
 }
 
-func (f *fileSystem) newLeaser() *leaser {
-	return &leaser{client: f.client, life: f.life, firstUse: f.snapshot.expire}
-}
-
-// startWriteback begins to save deferred changes. The function that it returns
-// waits until the mount's life has ended.
-func (f *fileSystem) startWriteback() (wait func(), err error) {
-	f.queue = newQueue(f.client, f.Options, f.noteSaved)
-	f.queue.losses = f.losses
-	f.queue.keepBusy = f.conn.KeepBusy
-	stopLog, err := f.queue.startLog(f.life)
-	if err != nil {
-		return nil, err
+// processOf returns a thread's process, or 0 if that cannot be seen.
+func (f *fileSystem) processOf(thread uint32) uint32 {
+	if last := f.lastProcess.Load(); proc.Thread(thread).IsIn(last) {
+		return last
 	}
-	f.leaser = f.newLeaser()
-	f.client.OrderUpdates(f.queue)
-	stopWatching := f.client.OnLeaseEnd(func(l *client.Lease, _ bool) {
-		if l.Exclusive() {
-			_ = f.queue.drainPatiently(f.life) // The lease is released when this returns.
-		}
-		f.outwaitNames()
-	})
-	var running sync.WaitGroup
-	running.Go(func() { f.queue.run(f.life) })
-	return func() {
-		running.Wait()
-		stopWatching()
-		stopLog()
-		f.client.OrderUpdates(nil)
-	}, nil
-}
-
-const (
-	// leasePause is how long a directory is left alone after asking for its lease.
-	leasePause = 3 * time.Second
-	// widenAfter is how many leases are asked for below a directory, within
-	// leasePause, before that of the directory is asked for instead.
-	widenAfter = 3
-	maxAsked   = 1024
-)
-
-// A leaser asks for exclusive leases where the mount makes changes, one at a time
-// and in the background. A nil leaser asks for none.
-type leaser struct {
-	client   *client.Client
-	life     context.Context
-	firstUse func() // is called before anything is deferred under a lease
-
-	mu     sync.Mutex
-	asking bool
-	asked  map[string]time.Time
-	used   []*client.Lease
-}
-
-// noteUse comes before a change is deferred under some leases. A stale view must not be
-// older than they are, or a name that is claimed as a lock would guard old data.
-func (l *leaser) noteUse(leases []*client.Lease) {
-	if l == nil {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, lease := range leases {
-		if !slices.Contains(l.used, lease) {
-			l.firstUse()
-			l.used = slices.DeleteFunc(l.used, func(old *client.Lease) bool { return old.Remaining() == 0 })
-			l.used = append(l.used, lease)
-		}
-	}
-}
-
-// want asks for the lease of dir, or of a directory above it.
-func (l *leaser) want(dir string) {
-	if l == nil || dir == "/" {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.asking {
-		return
-	}
-	l.forgetOld()
-	if _, recent := l.asked[dir]; recent || len(l.asked) >= maxAsked {
-		return
-	}
-	dir = l.widen(dir)
-	l.asked[dir] = time.Now()
-	l.asking = true
-	go l.ask(dir)
-}
-
-func (l *leaser) forgetOld() {
-	if l.asked == nil {
-		l.asked = map[string]time.Time{}
-	}
-	for dir, when := range l.asked {
-		if time.Since(when) > leasePause {
-			delete(l.asked, dir)
-		}
-	}
-}
-
-// widen returns the nearest directory above dir in which changes are spreading, or dir.
-func (l *leaser) widen(dir string) string {
-	for above := path.Dir(dir); above != "/"; above = path.Dir(above) {
-		if _, refused := l.asked[above]; refused {
-			break
-		}
-		below := 0
-		for other := range l.asked {
-			if isWithin(other, above) {
-				below++
-			}
-		}
-		if below >= widenAfter {
-			return above
-		}
-	}
-	return dir
-}
-
-func (l *leaser) ask(dir string) {
-	ctx, cancel := context.WithTimeout(l.life, leasePause)
-	defer cancel()
-	_, _ = l.client.Own(ctx, dir) // If it is refused, changes there go on being saved at once.
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.asking = false
+	process := proc.Thread(thread).Process()
+	f.lastProcess.Store(process)
+	return process
 }

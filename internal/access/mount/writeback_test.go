@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/access/mount"
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/skip"
@@ -72,7 +72,7 @@ func TestWritebackDefersUnderALeaseAndSavesBeforeGivingItUp(t *testing.T) {
 // keptWork returns the text of all files in which a home has kept unsaved changes.
 func keptWork(t *testing.T, home string) string {
 	var all strings.Builder
-	for _, dir := range mount.Unsaved(home) {
+	for _, dir := range writeback.Unsaved(home) {
 		names, err := filepath.Glob(dir + "/*")
 		check(t, err)
 		for _, name := range names {

@@ -11,7 +11,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // All descriptors of a node share its draft, which is saved whole or dropped whole. This file
@@ -54,7 +55,7 @@ type authorship struct {
 	employers []*fileLock
 	lineages  map[uint32][]uint32 // of its threads, where that was needed
 	locked    bool                // its file was locked meanwhile, so others may be writing other ranges
-	xattrs    xattrEdits          // that they have made
+	xattrs    meta.XattrEdits     // that they have made
 	byPath    bool                // attributes were set with no handle, as even fchmod sets them
 	mapped    bool                // some of it came from a mapping
 	nameless  bool                // it is of a new file that was refused, so that others could take the name
@@ -72,21 +73,9 @@ func (a *authorship) lineageOf(thread uint32) []uint32 {
 		a.lineages = map[uint32][]uint32{}
 	}
 	if _, known := a.lineages[thread]; !known {
-		a.lineages[thread] = kernel.Thread(thread).Lineage()
+		a.lineages[thread] = proc.Thread(thread).Lineage()
 	}
 	return a.lineages[thread]
-}
-
-func appendNew[T comparable](list []T, item T) []T {
-	if slices.Contains(list, item) {
-		return list
-	}
-	return append(list, item)
-}
-
-// deleteItem returns a copy of list without item.
-func deleteItem[T comparable](list []T, item T) []T {
-	return slices.DeleteFunc(slices.Clone(list), func(other T) bool { return other == item })
 }
 
 // noteAuthor records that a request has changed n's draft. The caller holds n's lock and mu.
@@ -103,7 +92,7 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d.employers = slices.DeleteFunc(d.employers, released)
 	for _, l := range by.locks {
 		// A thread may end before the unlock, so this is the time to ask.
-		if !slices.Contains(d.holders, l) && (kernel.Thread(by.thread).IsIn(l.pid) || by.mapped && l.firstCalls.Load() == 0 && f.mayHaveMapped(l, n)) {
+		if !slices.Contains(d.holders, l) && (proc.Thread(by.thread).IsIn(l.pid) || by.mapped && l.firstCalls.Load() == 0 && f.mayHaveMapped(l, n)) {
 			d.holders = append(d.holders, l)
 		}
 		isKnown := by.mapped || slices.Contains(d.holders, l) || slices.Contains(d.employers, l)

@@ -16,6 +16,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/writeback"
 )
 
 // An entry's extended attributes are stored as one set. So a set is saved only on condition that the entry
@@ -122,10 +124,10 @@ func (e xattrEdit) applyTo(xattrs map[string][]byte) (map[string][]byte, error) 
 	case !exists && e.flags&xattrReplace != 0:
 		return nil, syscall.Errno(fuse.ENOATTR)
 	}
-	edited := xattrEdits{e.name: e.value}.applyTo(xattrs)
+	edited := meta.XattrEdits{e.name: e.value}.ApplyTo(xattrs)
 	size := 0
 	for name, value := range edited {
-		if name != holesXattr && name != savesXattr { // There is room for those beyond the limit.
+		if name != holesXattr && name != meta.SavesXattr { // There is room for those beyond the limit.
 			size += len(name) + len(value) + 4
 		}
 	}
@@ -156,7 +158,7 @@ func (f *fileSystem) editXattr(ctx context.Context, n *node, e xattrEdit) error 
 	if d := n.draft; d == nil { // It was removed.
 		n.info.Xattrs = xattrs
 	} else if d.xattrs == nil {
-		d.xattrs = xattrEdits{e.name: e.value}
+		d.xattrs = meta.XattrEdits{e.name: e.value}
 	} else {
 		d.xattrs[e.name] = e.value
 	}
@@ -171,8 +173,8 @@ func (f *fileSystem) saveXattr(ctx context.Context, n *node, base *client.Info, 
 	}
 	attr := client.Attr{Xattrs: xattrs, ChangeTime: new(time.Now())}
 	at := f.pathOf(n)
-	t := newTicket(actionSetAttr, at, client.SetAttr(at, attr))
-	isDeferred := f.deferFor(ctx, n, t, func() []effect {
+	t := writeback.NewTicket(writeback.ActionSetAttr, at, client.SetAttr(at, attr))
+	isDeferred := f.deferFor(ctx, n, t, func() []writeback.Effect {
 		if found := f.entryOf(ctx, n, at); found == nil || !maps.EqualFunc(found.Xattrs, base.Xattrs, bytes.Equal) {
 			return nil
 		}
@@ -182,9 +184,9 @@ func (f *fileSystem) saveXattr(ctx context.Context, n *node, base *client.Info, 
 	switch {
 	case isDeferred:
 	case base.Version == 0: // Its own save is still deferred.
-		return cmp.Or(f.queue.drain(ctx), errBehind)
+		return cmp.Or(f.queue.Drain(ctx), errBehind)
 	default:
-		if saved, err = f.apply(ctx, client.SetAttr(at, attr).IfVersion(base.Version)); isElsewhere(err) {
+		if saved, err = f.apply(ctx, client.SetAttr(at, attr).IfVersion(base.Version)); meta.IsElsewhere(err) {
 			return errBehind
 		} else if err != nil {
 			return err
@@ -206,7 +208,7 @@ func (f *fileSystem) xattrsOf(n *node) map[string][]byte {
 	if n.draft == nil {
 		return n.info.Xattrs
 	}
-	return n.draft.xattrs.applyTo(n.info.Xattrs)
+	return n.draft.xattrs.ApplyTo(n.info.Xattrs)
 }
 
 // takeVisibleXattrs has n show those of a newer version. The hidden ones describe its contents, and stay. The caller holds mu.
@@ -225,33 +227,16 @@ func (n *node) takeVisibleXattrs(newer map[string][]byte) {
 	n.info.Xattrs = xattrs
 }
 
-// xattrEdits has new values for some extended attributes. A nil value removes one.
-type xattrEdits map[string][]byte
-
-// applyTo returns a copy of xattrs with the edits.
-func (e xattrEdits) applyTo(xattrs map[string][]byte) map[string][]byte {
-	edited := map[string][]byte{}
-	maps.Copy(edited, xattrs)
-	for name, value := range e {
-		if value == nil {
-			delete(edited, name)
-		} else {
-			edited[name] = value
-		}
-	}
-	return edited
-}
-
 // xattrEditsFor returns the draft's edits, and what saving content changes in the attributes that the mount keeps
 // for itself. The caller holds n's lock and mu.
-func (n *node) xattrEditsFor(content *client.Content) xattrEdits {
-	edits := xattrEdits{}
+func (n *node) xattrEditsFor(content *client.Content) meta.XattrEdits {
+	edits := meta.XattrEdits{}
 	maps.Copy(edits, n.draft.xattrs)
 	if record := n.draft.holesRecord(content); record != nil {
 		edits[holesXattr] = record
 	}
-	if _, wasSpecial := n.info.Xattrs[specialXattr]; wasSpecial {
-		edits[specialXattr] = nil // or it would be again once it is empty
+	if _, wasSpecial := n.info.Xattrs[meta.SpecialXattr]; wasSpecial {
+		edits[meta.SpecialXattr] = nil // or it would be again once it is empty
 	}
 	return edits
 }

@@ -13,12 +13,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // A thread that waits for its own process's mount outlasts a SIGKILL, and keeps /dev/fuse open, so the
 // wait never ends. The caller is a thread with a table of descriptors of its own, which lacks that device.
 type caller struct {
-	thread Thread
+	thread proc.Thread
 	calls  chan func()
 }
 
@@ -45,7 +47,7 @@ func (c *caller) run(started chan<- error) {
 		started <- <-next
 		return
 	}
-	c.thread = Thread(unix.Gettid())
+	c.thread = proc.Thread(unix.Gettid())
 	err := leaveDescriptors()
 	started <- err
 	if err != nil {
@@ -75,13 +77,13 @@ func leaveDescriptors() error {
 }
 
 // IsCaller reports whether a request comes from [Conn.SyncSize] or [Conn.Visit].
-func (t Thread) IsCaller() bool {
+func IsCaller(t proc.Thread) bool {
 	c, err := ownCaller()
 	return err == nil && t == c.thread
 }
 
 // IsAsker reports whether a request comes from [Conn.Size].
-func (t Thread) IsAsker() bool {
+func IsAsker(t proc.Thread) bool {
 	c, err := ownAsker()
 	return err == nil && t == c.thread
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/sys/mounttable"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // A mountID names a mount within one table.
@@ -77,7 +78,7 @@ func (c *Conn) WatchCovers(changed func(paths []string)) (stop func()) {
 
 // DeadCovers returns the paths that are still covered in a dead mount on dir.
 func DeadCovers(dir string) []string {
-	dead, _ := isDead(dir)
+	dead, _ := proc.IsOnDeadMount(dir)
 	device, err := deviceOf(dir)
 	if !dead || err != nil {
 		return nil

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // The watchdog may be killed with its mount. Whoever waits for the home then does its work. That may be a command which cannot
@@ -85,7 +87,7 @@ func AbortKilled(home string) {
 	data, _ := os.ReadFile(filepath.Join(home, connectionName)) // Mostly there is none.
 	hasDied := len(data) > futexSize && binary.NativeEndian.Uint32(data) == ownerDied
 	var c connection
-	if !hasDied || json.Unmarshal(data[futexSize:], &c) != nil || c.Boot != OwnSight().Boot {
+	if !hasDied || json.Unmarshal(data[futexSize:], &c) != nil || c.Boot != proc.OwnSight().Boot {
 		return
 	}
 	abort, err := openAbort(c.Device)

@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // attach mounts on dir and returns the descriptor that requests come from.
@@ -91,25 +93,11 @@ func Detach(dir string) error {
 // DetachDead detaches every mount on dir whose process has been killed.
 func DetachDead(dir string) error {
 	for {
-		if dead, err := isDead(dir); !dead {
+		if dead, err := proc.IsOnDeadMount(dir); !dead {
 			return err
 		}
 		if err := Detach(dir); err != nil {
 			return err
-		}
-	}
-}
-
-// isDead reports whether a path is on a mount whose process has ended. It asks
-// with statfs, because the kernel may answer a stat from its cache.
-func isDead(path string) (bool, error) {
-	for {
-		switch err := unix.Statfs(path, new(unix.Statfs_t)); err {
-		case unix.EINTR:
-		case unix.ENOTCONN, unix.ECONNABORTED:
-			return true, nil
-		default:
-			return false, err
 		}
 	}
 }

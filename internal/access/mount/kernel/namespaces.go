@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // This file finds the covers that containers have made. From 6.12 on, Linux lists the mount namespaces to root
@@ -90,8 +92,8 @@ func listsNamespaces() bool {
 
 // coveredForProcesses returns the paths that are covered for any process in sight.
 func (c *Conn) coveredForProcesses() (paths []string, err error) {
-	ids, err := processes()
-	seen := map[string]bool{viewOf(Self().ID): true}
+	ids, err := proc.Processes()
+	seen := map[string]bool{viewOf(proc.Self().ID): true}
 	othersMayEnter := slices.Contains(c.options, "allow_other")
 	for _, id := range ids {
 		view := viewOf(id)

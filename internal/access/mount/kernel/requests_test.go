@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/lab/skip"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // These tests show what Linux keeps from any FUSE file system. If one fails, a row
@@ -76,7 +77,7 @@ func (r *recorder) Lookup(_ <-chan struct{}, h *fuse.InHeader, name string, out 
 
 func (r *recorder) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r.record(&in.InHeader, "getattr")
-	if Thread(in.Pid).IsCaller() && in.NodeId != fuse.FUSE_ROOT_ID {
+	if IsCaller(proc.Thread(in.Pid)) && in.NodeId != fuse.FUSE_ROOT_ID {
 		return fuse.Status(unix.ESTALE)
 	}
 	out.Attr = fuse.Attr{Mode: recordedModes[in.NodeId], Nlink: 1}

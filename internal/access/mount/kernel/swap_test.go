@@ -11,6 +11,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // This test shows a probe that no stat can slip past, and a part of its price. The mount does not use it.
@@ -27,7 +29,7 @@ type swapper struct {
 const standIn = 4
 
 func (s *swapper) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if !Thread(h.Pid).IsCaller() && s.swapped.Load() {
+	if !IsCaller(proc.Thread(h.Pid)) && s.swapped.Load() {
 		s.held <- struct{}{}
 		s.swapping.RLock()
 		defer s.swapping.RUnlock()

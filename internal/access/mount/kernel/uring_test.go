@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // startRingWorker has io_uring make a worker for this thread, by a request that does nothing. The numbers are from linux/io_uring.h.
@@ -50,9 +52,9 @@ func TestTheCallOfARingsWorkerIsNotKnown(t *testing.T) {
 		threads, _ := os.ReadDir("/proc/self/task") // If that fails, none is found.
 		for _, entry := range threads {
 			id, _ := strconv.Atoi(entry.Name())
-			if worker := Thread(id); strings.HasPrefix(worker.Status()["Name"], "iou-wrk") {
-				if c, known := worker.call(5 * time.Second); known {
-					t.Errorf("it is taken to be in call %d", c.number)
+			if worker := proc.Thread(id); strings.HasPrefix(worker.Status()["Name"], "iou-wrk") {
+				if c, known := worker.Call(5 * time.Second); known {
+					t.Errorf("it is taken to be in call %d", c.Number)
 				}
 				return
 			}

@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // The kernel ends a connection when its descriptor is closed, which for a killed process is
@@ -61,7 +63,7 @@ func (c *Conn) runWatchdog(home string, ready func()) {
 	defer abort.Close()
 	runtime.LockOSThread() // The signal is sent when the thread that has started the process ends.
 	defer runtime.UnlockOSThread()
-	record := connection{Boot: OwnSight().Boot, Device: c.device, Inode: inodeOf(abort)}
+	record := connection{Boot: proc.OwnSight().Boot, Device: c.device, Inode: inodeOf(abort)}
 	if withdraw, err := recordConnection(home, record); err == nil { // The watchdog does not need it.
 		defer withdraw()
 	}

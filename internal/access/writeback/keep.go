@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
 	"bytes"
@@ -18,17 +18,19 @@ import (
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
-// A keeper writes in a home's unsavedDir. Under a passphrase it shows neither names nor contents there.
+// A Keeper writes in a home's unsavedDir. Under a passphrase it shows neither names nor contents there.
 // Without one the key would lie beside them, so they are plain files.
-type keeper struct {
+type Keeper struct {
 	client *client.Client
 	home   string
 }
 
-func (f *fileSystem) keeper() keeper { return keeper{f.client, f.TempDir} }
-func (q *queue) keeper() keeper      { return keeper{q.client, q.home} }
+// NewKeeper returns that of a client's home.
+func NewKeeper(c *client.Client, home string) Keeper { return Keeper{c, home} }
 
-func (k keeper) write(out io.Writer, contents io.Reader) error {
+func (q *Queue) keeper() Keeper { return Keeper{q.client, q.home} }
+
+func (k Keeper) write(out io.Writer, contents io.Reader) error {
 	if !client.HasPassphrase(k.home) {
 		_, err := io.Copy(out, contents)
 		return err
@@ -42,7 +44,7 @@ func (k keeper) write(out io.Writer, contents io.Reader) error {
 }
 
 // replace writes a small file durably.
-func (k keeper) replace(name string, contents io.Reader) error {
+func (k Keeper) replace(name string, contents io.Reader) error {
 	var stored bytes.Buffer
 	if err := k.write(&stored, contents); err != nil {
 		return err
@@ -52,16 +54,16 @@ func (k keeper) replace(name string, contents io.Reader) error {
 
 // keepUnsaved writes a new folder with a list of changes, and a copy of each file
 // that they would have written. It keeps all that it can, on disk, and returns the folder.
-func (k keeper) keepUnsaved(report string, tickets []*ticket) (string, error) {
-	return k.keepChanges(report, tickets, func(t *ticket) io.Reader { return bytes.NewReader(t.data) })
+func (k Keeper) keepUnsaved(report string, tickets []*Ticket) (string, error) {
+	return k.keepChanges(report, tickets, func(t *Ticket) io.Reader { return bytes.NewReader(t.Data) })
 }
 
-// keepDraft is keepUnsaved for the contents of one file.
-func (k keeper) keepDraft(report, at string, contents io.Reader) (string, error) {
-	return k.keepChanges(report, []*ticket{newTicket(actionWrite, at)}, func(*ticket) io.Reader { return contents })
+// KeepDraft is keepUnsaved for the contents of one file.
+func (k Keeper) KeepDraft(report, at string, contents io.Reader) (string, error) {
+	return k.keepChanges(report, []*Ticket{NewTicket(ActionWrite, at)}, func(*Ticket) io.Reader { return contents })
 }
 
-func (k keeper) keepChanges(report string, tickets []*ticket, contents func(*ticket) io.Reader) (string, error) {
+func (k Keeper) keepChanges(report string, tickets []*Ticket, contents func(*Ticket) io.Reader) (string, error) {
 	parent := filepath.Join(k.home, unsavedDir)
 	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return parent, err
@@ -80,11 +82,11 @@ func (k keeper) keepChanges(report string, tickets []*ticket, contents func(*tic
 	var list bytes.Buffer
 	fmt.Fprintf(&list, "%s\n\n", report)
 	for i, t := range tickets {
-		fmt.Fprintf(&list, "%s\t%s", t.action, strings.Join(t.paths, "\t"))
-		if t.action == actionWrite {
+		fmt.Fprintf(&list, "%s\t%s", t.Action, strings.Join(t.Paths, "\t"))
+		if t.Action == ActionWrite {
 			name := fmt.Sprintf("%04d", i)
 			if !isEncrypted {
-				name += fmt.Sprintf("-%.60s", path.Base(t.paths[0]))
+				name += fmt.Sprintf("-%.60s", path.Base(t.Paths[0]))
 			}
 			if err := k.keepFile(filepath.Join(dir, name), contents(t)); err != nil {
 				errs = append(errs, err)
@@ -99,15 +101,15 @@ func (k keeper) keepChanges(report string, tickets []*ticket, contents func(*tic
 	return dir, errors.Join(errs...)
 }
 
-// discardKept removes what an attempt to keep changes has left in a folder, if it made one.
-func discardKept(home, dir string) {
+// DiscardKept removes what an attempt to keep changes has left in a folder, if it made one.
+func DiscardKept(home, dir string) {
 	if dir != filepath.Join(home, unsavedDir) {
 		_ = os.RemoveAll(dir) // At worst a partial copy stays beside the whole one.
 	}
 }
 
 // keepFile writes a whole copy or none.
-func (k keeper) keepFile(name string, contents io.Reader) error {
+func (k Keeper) keepFile(name string, contents io.Reader) error {
 	out, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 //go:build linux
 
-package kernel
+// Package proc asks Linux about other processes and their threads, mostly through /proc.
+package proc
 
 import (
 	"fmt"

@@ -1,4 +1,9 @@
-package mount
+// Package writeback saves the changes that a mount has deferred under an exclusive lease, and keeps in the home those that cannot be.
+//
+//   - A change is in the log before its call returns, and leaves it only once it is saved or kept.
+//   - Changes are saved in order, and the other updates of the client go behind them.
+//   - A loss is remembered until all whom it concerns have heard of it.
+package writeback
 
 import (
 	"os"

@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package source
 
 import (
 	"context"
@@ -10,13 +10,15 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
 const (
-	// maxAge caps the life of a view, since servers do not keep old trees for ever.
-	maxAge = 10 * time.Second
+	// MaxAge caps the life of a view, since servers do not keep old trees for ever.
+	MaxAge = 10 * time.Second
 	// quietAfterUpdate is how long a device must make no update before a new view
 	// is worth taking. Until then reads are fresh.
 	quietAfterUpdate = 50 * time.Millisecond
@@ -24,7 +26,7 @@ const (
 	maxCachedEntries = 150_000
 )
 
-// A snapshot answers from one verified view of the tree, for Options.Stale and
+// A Snapshot answers from one verified view of the tree, for Options.Stale and
 // Options.At. A view is used until it is too old or this device makes an update,
 // so it is never older than anything that the device has done or shown.
 //
@@ -32,7 +34,7 @@ const (
 // the same hash for it. So if nothing changed, the root's hash clears them all.
 //
 // A nil snapshot is never usable.
-type snapshot struct {
+type Snapshot struct {
 	client *client.Client
 	at     *client.View // if set, the only view that it shows
 	age    time.Duration
@@ -49,15 +51,20 @@ type snapshot struct {
 	entries         int
 }
 
+// NewSnapshot returns one that shows a view of the past, if at is set, or else views that are no older than age.
+func NewSnapshot(c *client.Client, at *client.View, age time.Duration) *Snapshot {
+	return &Snapshot{client: c, at: at, age: min(age, MaxAge), lastUpdate: c.LastUpdate()}
+}
+
 // A folder is the whole listing of a directory, so it answers misses too.
 type folder struct {
 	tree    [32]byte
-	loading mutex
+	loading *semaphore.Weighted
 	entries map[string]*client.Info // nil until it is loaded, and then never changed
 }
 
-// due reports whether a call that began then must first take a new view.
-func (s *snapshot) due(began time.Duration) bool {
+// Due reports whether a call that began then must first take a new view.
+func (s *Snapshot) Due(began time.Duration) bool {
 	if s == nil {
 		return false
 	}
@@ -75,7 +82,7 @@ func (s *snapshot) due(began time.Duration) bool {
 }
 
 // noticeUpdates ends the view if the device has made an update. The caller holds mu.
-func (s *snapshot) noticeUpdates() {
+func (s *Snapshot) noticeUpdates() {
 	epoch := s.client.LastUpdate()
 	if epoch == s.lastUpdate {
 		return
@@ -85,8 +92,8 @@ func (s *snapshot) noticeUpdates() {
 	s.busyUntil = elapsed.Now() + quietAfterUpdate
 }
 
-// noteUpdate ends the view for calls that are already inside the gate, too.
-func (s *snapshot) noteUpdate() {
+// NoteUpdate ends the view for calls that are already inside the gate, too.
+func (s *Snapshot) NoteUpdate() {
 	if s == nil {
 		return
 	}
@@ -95,8 +102,8 @@ func (s *snapshot) noteUpdate() {
 	s.noticeUpdates()
 }
 
-// expectReads says that a view is worth taking even right after an update.
-func (s *snapshot) expectReads() {
+// ExpectReads says that a view is worth taking even right after an update.
+func (s *Snapshot) ExpectReads() {
 	if s == nil {
 		return
 	}
@@ -106,7 +113,7 @@ func (s *snapshot) expectReads() {
 	s.busyUntil = 0
 }
 
-func (s *snapshot) usable() bool {
+func (s *Snapshot) Usable() bool {
 	if s == nil {
 		return false
 	}
@@ -116,8 +123,8 @@ func (s *snapshot) usable() bool {
 	return s.at != nil || s.until != 0
 }
 
-// isBefore reports whether there is a view, and it is older than an epoch.
-func (s *snapshot) isBefore(epoch uint64) bool {
+// IsBefore reports whether there is a view, and it is older than an epoch.
+func (s *Snapshot) IsBefore(epoch uint64) bool {
 	if s == nil {
 		return false
 	}
@@ -126,8 +133,8 @@ func (s *snapshot) isBefore(epoch uint64) bool {
 	return s.view != nil && s.view.Epoch() < epoch
 }
 
-// expire makes every later read at least as fresh as this call.
-func (s *snapshot) expire() {
+// Expire makes every later read at least as fresh as this call.
+func (s *Snapshot) Expire() {
 	if s == nil {
 		return
 	}
@@ -136,21 +143,21 @@ func (s *snapshot) expire() {
 	s.end()
 }
 
-// distrust is expire that takes no new view until the kernel has tried a call again.
-func (s *snapshot) distrust() {
+// Distrust is expire that takes no new view until the kernel has tried a call again.
+func (s *Snapshot) Distrust() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.end()
 	s.distrustedUntil = elapsed.Now() + secondTry
 }
 
-func (s *snapshot) end() {
+func (s *Snapshot) end() {
 	s.until = 0
 	s.ended++
 }
 
-// advance takes a new view. The caller has shut the gate.
-func (s *snapshot) advance(ctx context.Context) (err error) {
+// Advance takes a new view. The caller has shut the gate.
+func (s *Snapshot) Advance(ctx context.Context) (err error) {
 	asked := elapsed.Now()
 	s.mu.Lock()
 	ended := s.ended
@@ -179,7 +186,7 @@ func (s *snapshot) advance(ctx context.Context) (err error) {
 
 // folderFor returns the cached listing of a directory that has the given hash,
 // or an empty place for it.
-func (s *snapshot) folderFor(dir string, tree [32]byte) *folder {
+func (s *Snapshot) folderFor(dir string, tree [32]byte) *folder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.folders == nil || s.entries > maxCachedEntries {
@@ -188,14 +195,14 @@ func (s *snapshot) folderFor(dir string, tree [32]byte) *folder {
 	}
 	d := s.folders[dir]
 	if d == nil || d.tree != tree {
-		d = &folder{tree: tree, loading: newMutex()}
+		d = &folder{tree: tree, loading: semaphore.NewWeighted(1)}
 		s.folders[dir] = d
 	}
 	return d
 }
 
 // open returns the entries of dir, and loads what is missing on the way.
-func (s *snapshot) open(ctx context.Context, dir string) (map[string]*client.Info, error) {
+func (s *Snapshot) open(ctx context.Context, dir string) (map[string]*client.Info, error) {
 	info := &s.root
 	if dir != "/" {
 		siblings, err := s.open(ctx, path.Dir(dir))
@@ -211,10 +218,10 @@ func (s *snapshot) open(ctx context.Context, dir string) (map[string]*client.Inf
 		return nil, client.ErrNotDir
 	}
 	d := s.folderFor(dir, info.Tree)
-	if err := d.loading.lock(ctx); err != nil {
+	if err := d.loading.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer d.loading.unlock()
+	defer d.loading.Release(1)
 	if d.entries != nil {
 		return d.entries, nil
 	}
@@ -227,9 +234,9 @@ func (s *snapshot) open(ctx context.Context, dir string) (map[string]*client.Inf
 }
 
 // load lists a directory that has a given hash in the view. A lease mostly has that version, with all below it.
-func (s *snapshot) load(ctx context.Context, dir string, tree [32]byte) (map[string]*client.Info, error) {
+func (s *Snapshot) load(ctx context.Context, dir string, tree [32]byte) (map[string]*client.Info, error) {
 	if way := s.client.WayThrough(dir); way != nil {
-		return collectEntries(listWay(dir, way, func(at string) (client.Info, error) { return s.view.Stat(ctx, at) }))
+		return collectEntries(ListWay(dir, way, func(at string) (client.Info, error) { return s.view.Stat(ctx, at) }))
 	}
 	if s.at == nil && s.client.IsLeased(dir) {
 		entries := map[string]*client.Info{}
@@ -246,7 +253,7 @@ func (s *snapshot) load(ctx context.Context, dir string, tree [32]byte) (map[str
 }
 
 // listUncached is list for a directory in or above which a protection hides something.
-func (s *snapshot) listUncached(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
+func (s *Snapshot) listUncached(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	for info, err := range s.view.List(ctx, dir) {
 		if err != nil {
 			return client.Info{}, err
@@ -255,7 +262,7 @@ func (s *snapshot) listUncached(ctx context.Context, dir string, each func(clien
 			break
 		}
 	}
-	return s.stat(ctx, dir, false)
+	return s.Stat(ctx, dir, false)
 }
 
 func collectEntries(list iter.Seq2[client.Info, error]) (map[string]*client.Info, error) {
@@ -269,7 +276,7 @@ func collectEntries(list iter.Seq2[client.Info, error]) (map[string]*client.Info
 	return entries, nil
 }
 
-func (s *snapshot) stat(ctx context.Context, at string, _ bool) (client.Info, error) {
+func (s *Snapshot) Stat(ctx context.Context, at string, _ bool) (client.Info, error) {
 	if at == "/" {
 		return s.root, nil
 	}
@@ -289,11 +296,11 @@ func (s *snapshot) stat(ctx context.Context, at string, _ bool) (client.Info, er
 	return info, nil
 }
 
-func (s *snapshot) statIn(ctx context.Context, at string, _ bool) (dir, info client.Info, err error) {
-	return statApart(ctx, s, at, false)
+func (s *Snapshot) StatIn(ctx context.Context, at string, _ bool) (dir, info client.Info, err error) {
+	return StatApart(ctx, s, at, false)
 }
 
-func (s *snapshot) list(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
+func (s *Snapshot) List(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	entries, err := s.open(ctx, dir)
 	if errors.Is(err, client.ErrUnprotected) {
 		return s.listUncached(ctx, dir, each)
@@ -306,5 +313,9 @@ func (s *snapshot) list(ctx context.Context, dir string, each func(client.Info) 
 			break
 		}
 	}
-	return s.stat(ctx, dir, false)
+	return s.Stat(ctx, dir, false)
 }
+
+// secondTry is about the longest that the kernel takes to walk a path again after ESTALE. If
+// it takes longer, the call may fail, but is never led to an old version.
+const secondTry = time.Second

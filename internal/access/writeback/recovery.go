@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
 	"log/slog"
@@ -24,14 +24,14 @@ func KeepDeferredReplacements(c *client.Client, home string, logger *slog.Logger
 	if len(kept) == 0 {
 		return nil
 	}
-	q := &queue{client: c, home: home, log: logger}
+	q := &Queue{client: c, home: home, log: logger}
 	if err := q.keepDamaged(left.damaged); err != nil {
 		return err
 	}
 	const report = "deferred changes were not saved, since they may depend on saves that were cut off"
 	dir, err := q.keeper().keepUnsaved(report, kept)
 	if err != nil {
-		discardKept(home, dir)
+		DiscardKept(home, dir)
 		return err
 	}
 	logger.Warn(report, "kept in", dir)
@@ -44,14 +44,14 @@ func KeepDeferredReplacements(c *client.Client, home string, logger *slog.Logger
 	return log.sync()
 }
 
-func replacements(tickets []*ticket) (picked []*ticket) {
+func replacements(tickets []*Ticket) (picked []*Ticket) {
 	var affected []string
 	isNew := map[string]bool{}
 	for _, t := range tickets {
-		at := t.paths[0]
+		at := t.Paths[0]
 		isNew[at] = isNew[at] || !t.before[0].exists()
-		if t.concludes() || !isNew[at] || overlap(t.paths, affected) {
-			affected = append(affected, t.paths...)
+		if t.concludes() || !isNew[at] || overlap(t.Paths, affected) {
+			affected = append(affected, t.Paths...)
 			picked = append(picked, t)
 		}
 	}

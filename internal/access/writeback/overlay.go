@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
 	"context"
@@ -8,14 +8,16 @@ import (
 	"path"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
 )
 
 // An overlay shows the effects of queued changes, each until the last change to
 // its path has been saved. It is guarded by queue.mu.
 type overlay struct {
 	entries map[string]map[string]overlaid // by directory and name
-	newDirs map[string]*ticket             // whose making is queued, so entries has all that they hold
-	files   map[[32]byte]*ticket           // by Tree, since the servers may not have their bytes yet
+	newDirs map[string]*Ticket             // whose making is queued, so entries has all that they hold
+	files   map[[32]byte]*Ticket           // by Tree, since the servers may not have their bytes yet
 	// ids has those of the entries that have lately been saved, by their inode numbers. A change
 	// that was planned before that has an effect with no ID.
 	ids map[uint64]uint64
@@ -27,73 +29,73 @@ func (o *overlay) identified(info *client.Info) *client.Info {
 		return info
 	}
 	known := *info
-	known.ID = o.ids[inode(info)]
+	known.ID = o.ids[meta.Inode(info)]
 	return &known
 }
 
 // noteIDs comes when some changes have been saved, before any node learns its ID from them.
-func (q *queue) noteIDs(batch []*ticket) {
+func (q *Queue) noteIDs(batch []*Ticket) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.overlay.ids == nil {
 		q.overlay.ids = map[uint64]uint64{}
 	}
 	for _, t := range batch {
-		if t.made != nil {
+		if t.Created != nil {
 			q.overlay.ids[t.after.Inode] = t.id
 		}
 	}
 }
 
-// An effect is what a change leaves at a path: an entry, or nothing if info is nil.
-type effect struct {
-	path string
-	info *client.Info
-	// isTouch is set for a directory whose times move, as one of its names changes.
-	isTouch bool
+// An Effect is what a change leaves at a path: an entry, or nothing if info is nil.
+type Effect struct {
+	Path string
+	Info *client.Info
+	// IsTouch is set for a directory whose times move, as one of its names changes.
+	IsTouch bool
 }
 
 type overlaid struct {
 	info *client.Info
-	by   *ticket
+	by   *Ticket
 }
 
-func (o *overlay) add(t *ticket, effects []effect) {
+func (o *overlay) add(t *Ticket, effects []Effect) {
 	if o.entries == nil {
 		o.entries = map[string]map[string]overlaid{}
-		o.newDirs = map[string]*ticket{}
-		o.files = map[[32]byte]*ticket{}
+		o.newDirs = map[string]*Ticket{}
+		o.files = map[[32]byte]*Ticket{}
 	}
 	for _, e := range effects {
-		dir := path.Dir(e.path)
+		dir := path.Dir(e.Path)
 		if o.entries[dir] == nil {
 			o.entries[dir] = map[string]overlaid{}
 		}
-		o.entries[dir][path.Base(e.path)] = overlaid{info: e.info, by: t}
+		o.entries[dir][path.Base(e.Path)] = overlaid{info: e.Info, by: t}
 	}
-	if t.action == actionMkdir {
-		o.newDirs[t.paths[0]] = t
+	if t.Action == ActionMkdir {
+		o.newDirs[t.Paths[0]] = t
 	}
-	if t.file != nil {
-		o.files[t.file.Info().Tree] = t
+	if t.File != nil {
+		o.files[t.File.Info().Tree] = t
 	}
 }
 
 // remove stops showing what a change did to its paths, and to their directories' times.
-func (o *overlay) remove(t *ticket) {
-	for _, at := range t.paths {
+func (o *overlay) remove(t *Ticket) {
+	for _, at := range t.Paths {
 		o.removeEntry(at, t)
 		o.removeEntry(path.Dir(at), t)
 	}
-	if o.newDirs[t.paths[0]] == t {
-		delete(o.newDirs, t.paths[0])
+	if o.newDirs[t.Paths[0]] == t {
+		delete(o.newDirs, t.Paths[0])
 	}
-	if t.file != nil && o.files[t.file.Info().Tree] == t {
-		delete(o.files, t.file.Info().Tree)
+	if t.File != nil && o.files[t.File.Info().Tree] == t {
+		delete(o.files, t.File.Info().Tree)
 	}
 }
 
-func (o *overlay) removeEntry(at string, t *ticket) {
+func (o *overlay) removeEntry(at string, t *Ticket) {
 	dir := path.Dir(at)
 	entries := o.entries[dir]
 	if name := path.Base(at); entries[name].by == t {
@@ -118,21 +120,21 @@ func (o *overlay) find(at string) (info client.Info, known bool, err error) {
 	return info, known || o.newDirs[dir] != nil, client.ErrNotExist
 }
 
-// unsavedContent returns the content with a hash if that is still in the queue, or nil.
-func (q *queue) unsavedContent(tree [32]byte) *client.Content {
+// UnsavedContent returns the content with a hash if that is still in the queue, or nil.
+func (q *Queue) UnsavedContent(tree [32]byte) *client.Content {
 	if q == nil {
 		return nil
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if t := q.overlay.files[tree]; t != nil {
-		return t.content
+		return t.Content
 	}
 	return nil
 }
 
-// decides reports whether the queued changes say what is at a path.
-func (q *queue) decides(at string) bool {
+// Decides reports whether the queued changes say what is at a path.
+func (q *Queue) Decides(at string) bool {
 	if q == nil {
 		return false
 	}
@@ -146,8 +148,8 @@ func (q *queue) decides(at string) bool {
 // It asks for that tree only after it has looked at the overlay, so that it
 // cannot miss a change which is saved in between.
 type withOverlay struct {
-	queue *queue
-	saved func() source
+	queue *Queue
+	saved func() source.Tree
 }
 
 // look calls do with the overlay, at a moment when that is right.
@@ -162,7 +164,7 @@ func (s withOverlay) look(ctx context.Context, do func(*overlay)) error {
 	return nil
 }
 
-func (s withOverlay) stat(ctx context.Context, at string, fetch bool) (client.Info, error) {
+func (s withOverlay) Stat(ctx context.Context, at string, fetch bool) (client.Info, error) {
 	var info client.Info
 	var known bool
 	var refusal error
@@ -172,28 +174,28 @@ func (s withOverlay) stat(ctx context.Context, at string, fetch bool) (client.In
 	if known {
 		return info, refusal
 	}
-	return s.saved().stat(ctx, at, fetch)
+	return s.saved().Stat(ctx, at, fetch)
 }
 
-func (s withOverlay) statIn(ctx context.Context, at string, fetch bool) (dir, info client.Info, err error) {
+func (s withOverlay) StatIn(ctx context.Context, at string, fetch bool) (dir, info client.Info, err error) {
 	var known bool
 	if err := s.look(ctx, func(o *overlay) { _, known, _ = o.find(at) }); err != nil {
 		return dir, info, err
 	}
 	if !known {
-		return s.saved().statIn(ctx, at, fetch)
+		return s.saved().StatIn(ctx, at, fetch)
 	}
 	// The lease keeps the directory in place, even one that is above it.
-	if above := path.Dir(at); above != "/" && !s.queue.decides(above) {
+	if above := path.Dir(at); above != "/" && !s.queue.Decides(above) {
 		if dir, ok := s.queue.client.Ancestor(above); ok {
-			info, err = s.stat(ctx, at, fetch)
+			info, err = s.Stat(ctx, at, fetch)
 			return dir, info, err
 		}
 	}
-	return statApart(ctx, s, at, fetch)
+	return source.StatApart(ctx, s, at, fetch)
 }
 
-func (s withOverlay) list(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
+func (s withOverlay) List(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	var queued map[string]overlaid
 	var isNew bool
 	err := s.look(ctx, func(o *overlay) {
@@ -208,9 +210,9 @@ func (s withOverlay) list(ctx context.Context, dir string, each func(client.Info
 		more = more && (entry.info == nil || each(*entry.info))
 	}
 	if isNew || !more {
-		return s.stat(ctx, dir, false)
+		return s.Stat(ctx, dir, false)
 	}
-	return s.saved().list(ctx, dir, func(info client.Info) bool {
+	return s.saved().List(ctx, dir, func(info client.Info) bool {
 		_, replaced := queued[info.Name]
 		return replaced || each(info)
 	})

@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
 	"cmp"
@@ -11,12 +11,13 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
 )
 
 const (
@@ -28,13 +29,16 @@ const (
 	// On a slow link the bound on bytes is what has lately been saved in backlogTime.
 	backlogTime    = 250 * time.Millisecond
 	minQueuedBytes = 128 << 10
-	// voidAttempts is how often an update is sent that the servers order as not saved.
-	voidAttempts = 3
+	// sendAttempts is how often an update is sent that the servers order as not saved.
+	sendAttempts = 3
 	// roomPoll is how often the queue looks whether a full home has room again.
 	roomPoll = 200 * time.Millisecond
 )
 
-// A queue saves deferred changes in the background, in order. Those that gather
+// errLostRace says that another machine has saved the file to which an append was to go.
+var errLostRace = errors.New("the file has a newer version")
+
+// A Queue saves deferred changes in the background, in order. Those that gather
 // while one update is under way go together in the next. Until a change is saved,
 // the queue's overlay shows it.
 //
@@ -46,19 +50,21 @@ const (
 // makers, the device's journal has the outcome of the last update, and unreported.go has the losses.
 //
 // A nil queue is always empty.
-type queue struct {
+type Queue struct {
 	client *client.Client
 	log    *slog.Logger
 	home   string
-	saved  func([]*ticket) // is called before the overlay stops showing them
+	view   *source.Snapshot
+	leaser *leaser
 	wake   chan struct{}
 	disk   *deferLog
-	losses *losses
+	losses *Losses
 	// keepBusy makes umount fail until release is called.
-	keepBusy func() (release func(), err error)
+	keepBusy  func() (release func(), err error)
+	checkRoom func(bytes int64) error
 
 	mu       sync.Mutex
-	tickets  []*ticket // oldest first, until they are saved or kept
+	tickets  []*Ticket // oldest first, until they are saved or kept
 	release  func()    // is set while there are any
 	bytes    int64
 	progress chan struct{} // closed and replaced whenever tickets leave
@@ -75,45 +81,60 @@ type queue struct {
 	lastFailure  error
 }
 
-// A ticket is a deferred change.
-type ticket struct {
-	serial uint64
-	record
-	changes  []client.Change
-	leases   []*client.Lease
-	unleased bool            // they have ended, so it is made again from its record
-	content  *client.Content // what it writes, or nil
-	file     *client.File    // reads that
-	made     *node           // the node whose entry it creates, or nil
-	id       uint64          // of that entry, once it is saved
-	epoch    uint64          // at which it was saved
-	left     bool
-	err      error // why it was not saved; set before it leaves the queue
+// A Config says what a mount's queue works with.
+type Config struct {
+	Client *client.Client
+	Home   string
+	Logger *slog.Logger
+	Losses *Losses
+	// View, which may be nil, is kept from showing anything older than a deferred change.
+	View *source.Snapshot
+	// KeepBusy makes umount fail until release is called.
+	KeepBusy func() (release func(), err error)
+	// CheckRoom fails if the home cannot spare so many bytes.
+	CheckRoom func(bytes int64) error
 }
 
-func newTicket(action, at string, changes ...client.Change) *ticket {
-	return &ticket{record: record{action: action, paths: []string{at}}, changes: changes}
-}
-
-// concludes reports whether t is the kind of change with which programs end a piece
-// of work, as in "copy, then delete" or "write, then rename into place".
-func (t *ticket) concludes() bool { return t.action == actionRemove || t.action == actionRename }
-
-func (t *ticket) bytes() int64 { return int64(len(t.data)) }
-
-func newQueue(c *client.Client, o Options, saved func([]*ticket)) *queue {
-	return &queue{
-		client: c, log: o.Logger, home: o.TempDir, saved: saved,
-		keepBusy: func() (func(), error) { return func() {}, nil },
-		wake:     make(chan struct{}, 1), progress: make(chan struct{}),
+func newQueue(c *client.Client, home string, logger *slog.Logger) *Queue {
+	return &Queue{
+		client: c, log: logger, home: home,
+		wake: make(chan struct{}, 1), progress: make(chan struct{}),
 		maxBytes: minQueuedBytes, claims: map[*claim]struct{}{},
-		losses: newLosses(keeper{c, o.TempDir}), leaseNumbers: map[*client.Lease]uint64{},
+		losses: NewLosses(Keeper{c, home}), leaseNumbers: map[*client.Lease]uint64{},
+	}
+}
+
+// Open returns the queue of a new mount, whose home must have no deferred changes left. It asks for leases until life ends.
+func Open(life context.Context, c Config) (*Queue, error) {
+	q := newQueue(c.Client, c.Home, c.Logger)
+	q.losses, q.view = c.Losses, c.View
+	q.keepBusy, q.checkRoom = c.KeepBusy, c.CheckRoom
+	q.leaser = &leaser{client: c.Client, life: life, firstUse: c.View.Expire}
+	return q, q.openLog(life)
+}
+
+// Start saves deferred changes until life ends, and puts the client's other updates behind them. A lease is
+// released once its changes are saved and leaseEnds has returned. wait returns when all that has stopped.
+func (q *Queue) Start(life context.Context, leaseEnds func()) (wait func()) {
+	q.client.OrderUpdates(q)
+	stopWatching := q.client.OnLeaseEnd(func(l *client.Lease, _ bool) {
+		if l.Exclusive() {
+			_ = q.DrainPatiently(life) // It fails only if the mount has ended.
+		}
+		leaseEnds()
+	})
+	var running sync.WaitGroup
+	running.Go(func() { q.run(life) })
+	return func() {
+		running.Wait()
+		stopWatching()
+		q.client.OrderUpdates(nil)
 	}
 }
 
 // await waits until done reports true. It fails while the home is full, since the program
 // that would make room may be the one that waits. The caller holds mu, which is let go of meanwhile.
-func (q *queue) await(ctx context.Context, done func() bool) error {
+func (q *Queue) await(ctx context.Context, done func() bool) error {
 	for !done() {
 		if q.homeFull || isHomeFull(q.client.HomeError()) {
 			return syscall.ENOSPC
@@ -135,7 +156,7 @@ func (q *queue) await(ctx context.Context, done func() bool) error {
 
 // awaitRoom waits until the queue is not full. It returns what add needs to tell
 // whether a change has failed since.
-func (q *queue) awaitRoom(ctx context.Context) (failures int, err error) {
+func (q *Queue) awaitRoom(ctx context.Context) (failures int, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	err = q.await(ctx, func() bool {
@@ -147,14 +168,14 @@ func (q *queue) awaitRoom(ctx context.Context) (failures int, err error) {
 // add queues a change, and has the overlay show its effects. It declines if one
 // of its leases has ended, or if it may have been checked against a failed change or
 // without one that was under way.
-func (q *queue) add(t *ticket, c *claim, effects []effect, failures int) bool {
+func (q *Queue) add(t *Ticket, c *claim, effects []Effect, failures int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	ended := func(l *client.Lease) bool { return l.Remaining() == 0 }
 	if q.stopping || q.homeFull || c.contested || q.failures != failures || slices.ContainsFunc(t.leases, ended) {
 		return false
 	}
-	if t.concludes() && q.losses.unheard() != nil {
+	if t.concludes() && q.losses.Unheard() != nil {
 		return false // checkEarlier will refuse it.
 	}
 	if !q.writeDown(t) {
@@ -171,7 +192,7 @@ func (q *queue) add(t *ticket, c *claim, effects []effect, failures int) bool {
 }
 
 // writeDown gives t its serial, and keeps it from ending with the mount. The caller holds mu.
-func (q *queue) writeDown(t *ticket) (ok bool) {
+func (q *Queue) writeDown(t *Ticket) (ok bool) {
 	if q.release == nil {
 		release, err := q.keepBusy()
 		if err != nil {
@@ -183,7 +204,7 @@ func (q *queue) writeDown(t *ticket) (ok bool) {
 		if q.leaseNumbers[lease] == 0 {
 			q.leaseNumbers[lease] = uint64(len(q.leaseNumbers) + 1)
 		}
-		t.under = appendNew(t.under, q.leaseNumbers[lease])
+		t.under = addOnce(t.under, q.leaseNumbers[lease])
 	}
 	if q.disk.append(entryFor(q.serial+1, &t.record)) != nil {
 		if len(q.tickets) == 0 {
@@ -197,15 +218,15 @@ func (q *queue) writeDown(t *ticket) (ok bool) {
 }
 
 // endBusy lets the folder be unmounted again. The caller holds mu.
-func (q *queue) endBusy() {
+func (q *Queue) endBusy() {
 	if q.release != nil {
 		q.release()
 		q.release = nil
 	}
 }
 
-// stopDeferring has all later changes saved before they return.
-func (q *queue) stopDeferring() {
+// StopDeferring has all later changes saved before they return.
+func (q *Queue) StopDeferring() {
 	if q == nil {
 		return
 	}
@@ -214,7 +235,8 @@ func (q *queue) stopDeferring() {
 	q.stopping = true
 }
 
-func (q *queue) isEmpty() bool {
+// IsEmpty reports whether all that was deferred has been saved or kept.
+func (q *Queue) IsEmpty() bool {
 	if q == nil {
 		return true
 	}
@@ -223,8 +245,8 @@ func (q *queue) isEmpty() bool {
 	return len(q.tickets) == 0
 }
 
-// drain waits until all that is queued now has been saved or kept.
-func (q *queue) drain(ctx context.Context) error {
+// Drain waits until all that is queued now has been saved or kept.
+func (q *Queue) Drain(ctx context.Context) error {
 	if q == nil {
 		return nil
 	}
@@ -234,27 +256,26 @@ func (q *queue) drain(ctx context.Context) error {
 	return q.await(ctx, func() bool { return q.passed(last) })
 }
 
-// drainPatiently is drain that also waits for room in the home.
-func (q *queue) drainPatiently(ctx context.Context) error {
-	err := q.drain(ctx)
+// DrainPatiently is drain that also waits for room in the home.
+func (q *Queue) DrainPatiently(ctx context.Context) error {
+	err := q.Drain(ctx)
 	for isHomeFull(err) && ctx.Err() == nil {
 		time.Sleep(roomPoll)
-		err = q.drain(ctx)
+		err = q.Drain(ctx)
 	}
 	return err
 }
 
 // passed reports whether all tickets up to a serial have left. The caller holds mu.
-func (q *queue) passed(serial uint64) bool {
+func (q *Queue) passed(serial uint64) bool {
 	return len(q.tickets) == 0 || q.tickets[0].serial > serial
 }
 
 // run saves changes until ctx ends. Those that are left stay in the log.
-func (q *queue) run(ctx context.Context) {
-	ctx = context.WithValue(ctx, fromQueueKey{}, true)
+func (q *Queue) run(ctx context.Context) {
 	for size := maxBatch; ctx.Err() == nil; {
-		if batch := q.front(size); len(batch) > 0 {
-			size = q.save(ctx, batch)
+		if !q.IsEmpty() {
+			size = q.SaveFront(ctx, size)
 			continue
 		}
 		select {
@@ -268,26 +289,32 @@ func (q *queue) run(ctx context.Context) {
 	q.endBusy()
 }
 
-func (q *queue) front(size int) []*ticket {
+// Front returns the oldest tickets.
+func (q *Queue) Front(size int) []*Ticket {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return slices.Clone(q.tickets[:min(size, len(q.tickets))])
 }
 
-// save applies a batch as one update, and returns the size of the next. After a
+// SaveFront applies the oldest tickets as one update, and returns the size of the next batch. After a
 // refusal that is half as large, until the change at fault is alone.
-func (q *queue) save(ctx context.Context, batch []*ticket) (nextSize int) {
-	began := time.Now()
-	err := q.send(ctx, batch)
+func (q *Queue) SaveFront(ctx context.Context, size int) (nextSize int) {
+	batch, began := q.Front(size), time.Now()
+	err := q.Send(ctx, batch)
 	switch {
 	case err == nil:
 		q.pace(batch, time.Since(began))
 		q.noteIDs(batch)
-		q.saved(batch)
+		q.view.NoteUpdate()
+		for _, t := range batch {
+			if t.Created != nil {
+				t.Created(t.id)
+			}
+		}
 		q.remove(batch, nil)
 	case ctx.Err() != nil:
 	case errors.Is(err, client.ErrMayApply) || errors.Is(err, client.ErrTampering):
-		q.fail(ctx, err, func(*ticket) bool { return true })
+		q.fail(ctx, err, func(*Ticket) bool { return true })
 	case isHomeFull(err):
 		q.pauseForRoom(ctx) // There is no room to keep them either.
 	case errors.Is(err, client.ErrLockLost) && !batch[len(batch)-1].unleased:
@@ -296,15 +323,17 @@ func (q *queue) save(ctx context.Context, batch []*ticket) (nextSize int) {
 		}
 	case len(batch) > 1:
 		return len(batch) / 2
-	case err == errBehind: // An append has lost a race, and is made again.
+	case err == errLostRace: // An append has lost a race, and is made again.
 	default:
-		overtaken := isElsewhere(err) || errors.Is(err, client.ErrExist) || errors.Is(err, client.ErrNotEmpty)
+		overtaken := meta.IsElsewhere(err) || errors.Is(err, client.ErrExist) || errors.Is(err, client.ErrNotEmpty)
 		q.fail(ctx, err, dependents(batch[0], batch[0].unleased && overtaken))
 	}
 	return maxBatch
 }
 
-func (q *queue) send(ctx context.Context, batch []*ticket) error {
+// Send has the servers apply a batch from the front. It stays in the queue, as it does if the mount is killed next.
+func (q *Queue) Send(ctx context.Context, batch []*Ticket) error {
+	ctx = context.WithValue(ctx, fromQueueKey{}, true)
 	update, err := newBatchUpdate(ctx, q.client, batch)
 	if err != nil {
 		return err
@@ -318,14 +347,14 @@ func (q *queue) send(ctx context.Context, batch []*ticket) error {
 		return err
 	}
 	var saved client.Saved
-	for range voidAttempts {
+	for range sendAttempts {
 		if saved, err = q.client.ApplyTagged(ctx, sending.Tag, update.changes...); !errors.Is(err, client.ErrNotSaved) {
 			break
 		}
 	}
 	lostRace := errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrExist)
-	if lostRace && len(batch) == 1 && batch[0].unleased && batch[0].appended > 0 {
-		return errBehind
+	if lostRace && len(batch) == 1 && batch[0].unleased && batch[0].Appended > 0 {
+		return errLostRace
 	}
 	if err != nil {
 		return err
@@ -341,12 +370,12 @@ func (q *queue) send(ctx context.Context, batch []*ticket) error {
 }
 
 // followRival comes when an append has gone to another machine's file instead of creating one. Later appends go there too.
-func (q *queue) followRival(first *ticket, rival uint64) {
+func (q *Queue) followRival(first *Ticket, rival uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	first.made = nil
+	first.Created = nil
 	for _, t := range q.tickets {
-		if t.appended > 0 && t.before[0].Inode == first.after.Inode {
+		if t.Appended > 0 && t.before[0].Inode == first.after.Inode {
 			t.before[0].Inode = rival
 		}
 	}
@@ -354,7 +383,7 @@ func (q *queue) followRival(first *ticket, rival uint64) {
 
 // pace adjusts the bound on the backlog to how long a batch has taken. A small batch
 // says little of the link, so the bound grows in steps.
-func (q *queue) pace(batch []*ticket, took time.Duration) {
+func (q *Queue) pace(batch []*Ticket, took time.Duration) {
 	var bytes int64
 	for _, t := range batch {
 		bytes += t.bytes()
@@ -374,7 +403,7 @@ func isHomeFull(err error) bool {
 }
 
 // pauseForRoom waits a moment after the home was found full.
-func (q *queue) pauseForRoom(ctx context.Context) {
+func (q *Queue) pauseForRoom(ctx context.Context) {
 	q.mu.Lock()
 	q.homeFull = true
 	q.announce()
@@ -388,27 +417,21 @@ func (q *queue) pauseForRoom(ctx context.Context) {
 // dependents returns a function that picks, from tickets in order, one that failed
 // and those that must not be saved without it. Removals and renames are always
 // among them.
-func dependents(failed *ticket, leaseLost bool) func(*ticket) bool {
-	paths := slices.Clone(failed.paths)
-	return func(t *ticket) bool {
+func dependents(failed *Ticket, leaseLost bool) func(*Ticket) bool {
+	paths := slices.Clone(failed.Paths)
+	return func(t *Ticket) bool {
 		sameLease := leaseLost && t.sharesLease(&failed.record)
-		depends := sameLease || t.concludes() || overlap(t.paths, paths)
+		depends := sameLease || t.concludes() || overlap(t.Paths, paths)
 		if depends {
-			paths = append(paths, t.paths...)
+			paths = append(paths, t.Paths...)
 		}
 		return depends
 	}
 }
 
-// isWithin reports whether a path is dir or lies below it.
-func isWithin(at, dir string) bool {
-	rest, found := strings.CutPrefix(at, dir)
-	return found && (rest == "" || rest[0] == '/' || dir == "/")
-}
-
 // fail gives up on the tickets that pick chooses, and keeps them in the home.
-func (q *queue) fail(ctx context.Context, cause error, pick func(*ticket) bool) {
-	var failed []*ticket
+func (q *Queue) fail(ctx context.Context, cause error, pick func(*Ticket) bool) {
+	var failed []*Ticket
 	q.mu.Lock()
 	q.failures++
 	q.failing = true
@@ -423,16 +446,16 @@ func (q *queue) fail(ctx context.Context, cause error, pick func(*ticket) bool) 
 	if errors.Is(cause, client.ErrMayApply) {
 		outcome = "are not known to be saved"
 	}
-	report := fmt.Sprintf("%d deferred changes, from %s on, %s: %v", len(failed), failed[0].paths[0], outcome, cause)
+	report := fmt.Sprintf("%d deferred changes, from %s on, %s: %v", len(failed), failed[0].Paths[0], outcome, cause)
 	lost := &lossError{report: report, overQuota: errors.Is(cause, client.ErrOverQuota)}
 	err := q.keep(lost, failed)
 	for isHomeFull(err) && ctx.Err() == nil {
 		q.pauseForRoom(ctx)
-		discardKept(q.home, lost.folder)
+		DiscardKept(q.home, lost.folder)
 		err = q.keep(lost, failed)
 	}
 	if err != nil && ctx.Err() != nil {
-		discardKept(q.home, lost.folder)
+		DiscardKept(q.home, lost.folder)
 		return // They stay in the log.
 	}
 	if err != nil {
@@ -443,7 +466,7 @@ func (q *queue) fail(ctx context.Context, cause error, pick func(*ticket) bool) 
 }
 
 // keep puts some tickets into a new folder of the home, as a loss that nobody has heard of.
-func (q *queue) keep(lost *lossError, failed []*ticket) (err error) {
+func (q *Queue) keep(lost *lossError, failed []*Ticket) (err error) {
 	lost.folder, err = q.keeper().keepUnsaved(lost.report, failed)
 	if lost.folder == filepath.Join(q.home, unsavedDir) {
 		return err // No folder could be made.
@@ -452,24 +475,24 @@ func (q *queue) keep(lost *lossError, failed []*ticket) (err error) {
 }
 
 // remove takes tickets out of the queue, which were saved if err is nil.
-func (q *queue) remove(done []*ticket, err error) {
+func (q *Queue) remove(done []*Ticket, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, t := range done {
 		q.bytes -= t.bytes()
 		q.overlay.remove(t)
 		if err != nil {
-			q.losses.add(t, err)
+			q.losses.Add(t, err)
 		}
-		t.err = err
+		t.Err = err
 		t.left = true
-		t.changes = nil
-		t.data = nil
-		t.content = nil
-		t.file = nil
-		t.made = nil
+		t.Changes = nil
+		t.Data = nil
+		t.Content = nil
+		t.File = nil
+		t.Created = nil
 	}
-	q.tickets = slices.DeleteFunc(q.tickets, func(t *ticket) bool { return t.left })
+	q.tickets = slices.DeleteFunc(q.tickets, func(t *Ticket) bool { return t.left })
 	if err := q.disk.settle(done, len(q.tickets) == 0); err != nil && !isHomeFull(err) {
 		q.log.Warn("the log of deferred changes could not be written", "error", err)
 	}
@@ -491,7 +514,7 @@ func (q *queue) remove(done []*ticket, err error) {
 }
 
 // announce has those who wait look again. The caller holds mu.
-func (q *queue) announce() {
+func (q *Queue) announce() {
 	close(q.progress)
 	q.progress = make(chan struct{})
 }

@@ -1,6 +1,6 @@
 //go:build linux
 
-package kernel
+package proc
 
 import (
 	"bytes"
@@ -58,8 +58,8 @@ func (t Thread) Process() uint32 {
 // IsRunning reports whether p is known not to have ended.
 func (p Process) IsRunning() bool { return p.Started != 0 && FindProcess(p.ID) == p }
 
-// processes returns the numbers of all that can be seen.
-func processes() (ids []uint32, err error) {
+// Processes returns the numbers of all that can be seen.
+func Processes() (ids []uint32, err error) {
 	entries, err := os.ReadDir("/proc")
 	for _, entry := range entries {
 		if id, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
@@ -71,14 +71,6 @@ func processes() (ids []uint32, err error) {
 
 // A FileID is what stat tells files apart by.
 type FileID struct{ Device, Inode uint64 }
-
-// FileID returns that of the file with an inode number on this mount.
-func (c *Conn) FileID(inode uint64) FileID {
-	if c.fd != 0 {
-		<-c.mounted
-	}
-	return FileID{c.device, inode}
-}
 
 // An Opening is what is known of one open of a file. /proc does not say which open a descriptor comes from.
 type Opening struct {
@@ -117,7 +109,7 @@ func (s Search) FindOpener() uint32 {
 	searched := map[uint32]bool{}
 	// A process may hand the file to a child, and end, during one pass.
 	for range 3 {
-		ids, _ := processes() // Without /proc none can be found.
+		ids, _ := Processes() // Without /proc none can be found.
 		for _, id := range ids {
 			if searched[id] {
 				continue
@@ -180,7 +172,7 @@ func (s Search) isAt(path string) bool {
 	if s.MayBeServed {
 		return true
 	}
-	dead, _ := isDead(path) // It fails if the descriptor has just been closed.
+	dead, _ := IsOnDeadMount(path) // It fails if the descriptor has just been closed.
 	return dead
 }
 
@@ -206,4 +198,18 @@ func (s Search) IsMountInUse() (inUse, known bool) {
 		return false, true
 	}
 	return false, false
+}
+
+// IsOnDeadMount reports whether a path is on a mount whose process has ended. It asks
+// with statfs, because the kernel may answer a stat from its cache.
+func IsOnDeadMount(path string) (bool, error) {
+	for {
+		switch err := unix.Statfs(path, new(unix.Statfs_t)); err {
+		case unix.EINTR:
+		case unix.ENOTCONN, unix.ECONNABORTED:
+			return true, nil
+		default:
+			return false, err
+		}
+	}
 }

@@ -1,10 +1,12 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
 	"context"
 	"slices"
+
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
 
 // A lease keeps other devices from changing what a deferred change was checked against.
@@ -19,7 +21,7 @@ type claim struct {
 }
 
 // claim announces a change. One that is contested may not be deferred.
-func (q *queue) claim(paths []string) *claim {
+func (q *Queue) claim(paths []string) *claim {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	c := &claim{paths: paths}
@@ -33,7 +35,7 @@ func (q *queue) claim(paths []string) *claim {
 	return c
 }
 
-func (q *queue) withdraw(c *claim) {
+func (q *Queue) withdraw(c *claim) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	delete(q.claims, c)
@@ -44,12 +46,12 @@ type fromQueueKey struct{}
 
 // BeforeUpdate makes an update come after all that is queued, and keeps changes to its
 // paths from being deferred until it has ended.
-func (q *queue) BeforeUpdate(ctx context.Context, paths []string) (done func(), err error) {
+func (q *Queue) BeforeUpdate(ctx context.Context, paths []string) (done func(), err error) {
 	if ctx.Value(fromQueueKey{}) != nil {
 		return func() {}, nil
 	}
 	c := q.claim(paths)
-	if err := q.drain(ctx); err != nil {
+	if err := q.Drain(ctx); err != nil {
 		q.withdraw(c)
 		return nil, err
 	}
@@ -59,6 +61,6 @@ func (q *queue) BeforeUpdate(ctx context.Context, paths []string) (done func(), 
 // overlap reports whether a path of one list is at, above or below a path of the other.
 func overlap(as, bs []string) bool {
 	return slices.ContainsFunc(as, func(a string) bool {
-		return slices.ContainsFunc(bs, func(b string) bool { return isWithin(a, b) || isWithin(b, a) })
+		return slices.ContainsFunc(bs, func(b string) bool { return meta.IsWithin(a, b) || meta.IsWithin(b, a) })
 	})
 }

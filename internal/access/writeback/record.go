@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
 	"bytes"
@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
 )
 
 // A deferred change rests on a lease. If that is lost, or the mount dies, the change is
@@ -25,14 +27,14 @@ import (
 
 // A record describes a deferred change so that it can be made again, by another process too.
 type record struct {
-	action string   // in words, for the list of unsaved work
-	paths  []string // two for a rename
+	Action string   // in words, for the list of unsaved work
+	Paths  []string // two for a rename
 	dirs   []uint64 // the inode number of each path's directory
 	before []entry  // what each path held
 	after  entry    // what the last path holds afterwards
-	data   []byte   // the bytes of a write
-	// appended is how many of those came with O_APPEND, if that is all that the write has done.
-	appended  int64
+	Data   []byte   // the bytes of a write
+	// Appended is how many of those came with O_APPEND, if that is all that the write has done.
+	Appended  int64
 	under     []uint64 // the numbers of its leases
 	processes []uint32 // that made it
 }
@@ -52,7 +54,7 @@ type entry struct {
 }
 
 func (e *entry) write(at string, content *client.Content, attr client.Attr) client.Change {
-	return writeOf(at, content, attr, client.Info{Mode: e.Mode, UID: e.UID, GID: e.GID, Zone: e.Zone})
+	return meta.WriteOf(at, content, attr, client.Info{Mode: e.Mode, UID: e.UID, GID: e.GID, Zone: e.Zone})
 }
 
 // newEntry describes info, which is nil for nothing.
@@ -61,7 +63,7 @@ func newEntry(info *client.Info) entry {
 		return entry{}
 	}
 	return entry{
-		Inode: inode(info), Mode: info.Mode, UID: info.UID, GID: info.GID, Zone: info.Zone, Xattrs: info.Xattrs,
+		Inode: meta.Inode(info), Mode: info.Mode, UID: info.UID, GID: info.GID, Zone: info.Zone, Xattrs: info.Xattrs,
 		Modified: clampedNanos(info.ModTime), Accessed: clampedNanos(info.AccessTime), Changed: clampedNanos(info.ChangeTime),
 	}
 }
@@ -80,25 +82,25 @@ func (e *entry) is(other *entry) bool {
 func (e *entry) attr() client.Attr {
 	xattrs := map[string][]byte{}
 	maps.Copy(xattrs, e.Xattrs)
-	return attrOf(client.Info{
+	return meta.AttrOf(client.Info{
 		Mode: e.Mode, UID: e.UID, GID: e.GID, Xattrs: xattrs,
 		ModTime: time.Unix(0, e.Modified), AccessTime: time.Unix(0, e.Accessed), ChangeTime: time.Unix(0, e.Changed),
 	})
 }
 
 // infoAt returns what a tree has at a path, or nil.
-func infoAt(ctx context.Context, tree source, at string) (*client.Info, error) {
-	info, err := tree.stat(ctx, at, false)
-	if isMissing(err) {
+func infoAt(ctx context.Context, tree source.Tree, at string) (*client.Info, error) {
+	info, err := tree.Stat(ctx, at, false)
+	if meta.IsMissing(err) {
 		return nil, nil
 	}
 	return &info, err
 }
 
 // complete records what a change finds in a tree, and what it leaves there.
-func (r *record) complete(ctx context.Context, tree source, effects []effect) error {
+func (r *record) complete(ctx context.Context, tree source.Tree, effects []Effect) error {
 	r.dirs, r.before = nil, nil
-	for _, at := range r.paths {
+	for _, at := range r.Paths {
 		dir, err := infoAt(ctx, tree, path.Dir(at))
 		if err != nil {
 			return err
@@ -110,29 +112,29 @@ func (r *record) complete(ctx context.Context, tree source, effects []effect) er
 		r.dirs = append(r.dirs, newEntry(dir).Inode)
 		r.before = append(r.before, newEntry(found))
 	}
-	last := slices.IndexFunc(effects, func(e effect) bool { return e.path == r.paths[len(r.paths)-1] })
-	r.after = newEntry(effects[last].info)
+	last := slices.IndexFunc(effects, func(e Effect) bool { return e.Path == r.Paths[len(r.Paths)-1] })
+	r.after = newEntry(effects[last].Info)
 	return nil
 }
 
 // remake returns the changes that r describes, with no condition.
 func (r *record) remake(ctx context.Context, c *client.Client) ([]client.Change, error) {
-	at, attr := r.paths[0], r.after.attr()
-	if target, isSymlink := strings.CutPrefix(r.action, actionSymlink); isSymlink {
+	at, attr := r.Paths[0], r.after.attr()
+	if target, isSymlink := strings.CutPrefix(r.Action, ActionSymlink); isSymlink {
 		return []client.Change{client.Symlink(at, target, attr)}, nil
 	}
-	switch r.action {
-	case actionMkdir:
+	switch r.Action {
+	case ActionMkdir:
 		return []client.Change{client.Mkdir(at, attr)}, nil
-	case actionSetAttr:
+	case ActionSetAttr:
 		return []client.Change{client.SetAttr(at, attr)}, nil
-	case actionRemove:
+	case ActionRemove:
 		return []client.Change{client.Remove(at)}, nil
 	case actionRename:
-		to := r.paths[len(r.paths)-1]
+		to := r.Paths[len(r.Paths)-1]
 		return []client.Change{client.Rename(at, to), client.SetAttr(to, client.Attr{ChangeTime: attr.ChangeTime})}, nil
 	}
-	content, err := c.Seal(ctx, at, r.data)
+	content, err := c.Seal(ctx, at, r.Data)
 	return []client.Change{r.after.write(at, content, attr)}, err
 }
 
@@ -146,14 +148,14 @@ type batchUpdate struct {
 	rival   uint64          // the inode number of the file that an append goes to instead of creating one, or 0
 }
 
-func newBatchUpdate(ctx context.Context, c *client.Client, batch []*ticket) (*batchUpdate, error) {
+func newBatchUpdate(ctx context.Context, c *client.Client, batch []*Ticket) (*batchUpdate, error) {
 	u := &batchUpdate{client: c, changed: map[string]bool{}, checked: map[string]bool{"/": true}}
 	for _, t := range batch {
-		own := t.changes
+		own := t.Changes
 		if t.unleased {
 			var err error
 			own, err = u.remake(ctx, &t.record)
-			if errors.Is(err, client.ErrConflict) && t.appended > 0 && len(batch) == 1 {
+			if errors.Is(err, client.ErrConflict) && t.Appended > 0 && len(batch) == 1 {
 				own, err = u.appendAgain(ctx, &t.record)
 			}
 			if err != nil {
@@ -162,7 +164,7 @@ func newBatchUpdate(ctx context.Context, c *client.Client, batch []*ticket) (*ba
 		}
 		u.firsts = append(u.firsts, len(u.changes))
 		u.changes = append(u.changes, own...)
-		for _, at := range t.paths {
+		for _, at := range t.Paths {
 			u.changed[at] = true
 		}
 	}
@@ -171,7 +173,7 @@ func newBatchUpdate(ctx context.Context, c *client.Client, batch []*ticket) (*ba
 
 // remake returns the changes that r describes, and makes the update conditional on their paths.
 func (u *batchUpdate) remake(ctx context.Context, r *record) ([]client.Change, error) {
-	for i := range r.paths {
+	for i := range r.Paths {
 		if err := u.require(ctx, r, i); err != nil {
 			return nil, err
 		}
@@ -182,27 +184,27 @@ func (u *batchUpdate) remake(ctx context.Context, r *record) ([]client.Change, e
 // appendAgain returns the change that puts r's appended bytes after what another machine has saved in the same file.
 // If r has created the file, that is whichever has its name in the same directory.
 func (u *batchUpdate) appendAgain(ctx context.Context, r *record) ([]client.Change, error) {
-	c, at := u.client, r.paths[0]
-	dir, found, err := statApart(ctx, fresh{c}, at, true)
+	c, at := u.client, r.Paths[0]
+	dir, found, err := source.StatApart(ctx, source.Fresh(c), at, true)
 	if err != nil {
 		return nil, err
 	}
-	isSameFile := inode(&found) == r.before[0].Inode
-	isRival := !r.before[0].exists() && inode(&dir) == r.dirs[0]
-	if !isSameFile && !isRival || fileType(&found) != syscall.S_IFREG || found.Mode&(fs.ModeSetuid|fs.ModeSetgid) != 0 {
+	isSameFile := meta.Inode(&found) == r.before[0].Inode
+	isRival := !r.before[0].exists() && meta.Inode(&dir) == r.dirs[0]
+	if !isSameFile && !isRival || meta.FileType(&found) != syscall.S_IFREG || found.Mode&(fs.ModeSetuid|fs.ModeSetgid) != 0 {
 		return nil, &client.Error{Op: "save", Path: at, Err: client.ErrConflict}
 	}
 	if isRival {
-		u.rival = inode(&found)
+		u.rival = meta.Inode(&found)
 	}
-	added := client.Extent{Start: found.Size, End: found.Size + r.appended}
+	added := client.Extent{Start: found.Size, End: found.Size + r.Appended}
 	newest := c.OpenInfo(found)
 	content, err := newest.Rewrite(ctx, at, client.Edit{
 		Size: added.End, Kept: added.Start, Written: []client.Extent{added},
-		Bytes: longerFile{ctx, newest, r.data[int64(len(r.data))-r.appended:]},
+		Bytes: longerFile{ctx, newest, r.Data[int64(len(r.Data))-r.Appended:]},
 	})
-	counts, _ := (&draft{appendedBytes: r.appended}).countSave(&found, false)
-	attr := client.Attr{Xattrs: xattrEdits{savesXattr: counts}.applyTo(found.Xattrs)}
+	counts := meta.SaveCountsOf(&found).WithAppend(r.Appended)
+	attr := client.Attr{Xattrs: meta.XattrEdits{meta.SavesXattr: counts.Encode()}.ApplyTo(found.Xattrs)}
 	return []client.Change{r.after.write(at, content, attr).IfVersion(found.Version)}, err
 }
 
@@ -225,14 +227,14 @@ func (f longerFile) ReadAt(p []byte, off int64) (int, error) {
 // require makes the update conditional on one of a record's paths, and its directory, being as they
 // were. What an earlier change of the same update has left needs no condition.
 func (u *batchUpdate) require(ctx context.Context, r *record, i int) error {
-	at, dir := r.paths[i], path.Dir(r.paths[i])
+	at, dir := r.Paths[i], path.Dir(r.Paths[i])
 	conflict := &client.Error{Op: "save", Path: at, Err: client.ErrConflict}
 	if !u.changed[dir] && !u.checked[dir] {
-		found, err := infoAt(ctx, fresh{u.client}, dir)
+		found, err := infoAt(ctx, source.Fresh(u.client), dir)
 		if err != nil {
 			return err
 		}
-		if found == nil || inode(found) != r.dirs[i] {
+		if found == nil || meta.Inode(found) != r.dirs[i] {
 			return conflict
 		}
 		u.changes = append(u.changes, client.Check(dir).IfID(found.ID))
@@ -242,8 +244,8 @@ func (u *batchUpdate) require(ctx context.Context, r *record, i int) error {
 		return nil
 	}
 	check := client.Check(at).IfAbsent()
-	if r.before[i].exists() || r.appended > 0 {
-		found, err := infoAt(ctx, fresh{u.client}, at)
+	if r.before[i].exists() || r.Appended > 0 {
+		found, err := infoAt(ctx, source.Fresh(u.client), at)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/kept"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
+	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
 // A loss is in the home before its changes leave the log, and stays until all whom it concerns have heard of it.
@@ -54,19 +54,21 @@ type unreported struct {
 
 // Unreported returns a loss of deferred changes that no fsync has reported to those concerned, or nil.
 // It comes before a removal or a rename on a home that has no mount.
-func Unreported(c *client.Client, home string) error { return keeper{c, home}.loadLosses().unheard() }
+func Unreported(c *client.Client, home string) error {
+	return NewKeeper(c, home).LoadLosses().Unheard()
+}
 
 // storeLoss records that nobody has heard that some tickets were not saved.
-func (k keeper) storeLoss(e *lossError, tickets []*ticket) error {
-	l := newLosses(k)
+func (k Keeper) storeLoss(e *lossError, tickets []*Ticket) error {
+	l := NewLosses(k)
 	for _, t := range tickets {
-		l.add(t, e)
+		l.Add(t, e)
 	}
 	return l.partOf(e).store(k, e.folder)
 }
 
 // storeAll brings the home up to date. The caller holds mu.
-func (l *losses) storeAll() {
+func (l *Losses) storeAll() {
 	l.stored = slices.DeleteFunc(l.stored, func(e *lossError) bool {
 		left := l.partOf(e)
 		_ = left.store(l.keeper, e.folder) // At worst the next mount reports it again.
@@ -75,7 +77,7 @@ func (l *losses) storeAll() {
 }
 
 // partOf returns what is left of one loss. The caller holds mu.
-func (l *losses) partOf(e *lossError) *unreported {
+func (l *Losses) partOf(e *lossError) *unreported {
 	u := &unreported{Report: e.report, OverQuota: e.overQuota, Untold: l.untold == error(e), Paths: map[string]lostPath{}}
 	for process, err := range l.byProcess {
 		if err == error(e) {
@@ -92,7 +94,7 @@ func (l *losses) partOf(e *lossError) *unreported {
 
 func (u *unreported) isEmpty() bool { return !u.Untold && len(u.Processes) == 0 && len(u.Paths) == 0 }
 
-func (u *unreported) store(k keeper, folder string) error {
+func (u *unreported) store(k Keeper, folder string) error {
 	name := filepath.Join(folder, unreportedName)
 	if u.isEmpty() {
 		return os.Remove(name)
@@ -104,10 +106,10 @@ func (u *unreported) store(k keeper, folder string) error {
 	return k.replace(name, &data)
 }
 
-// loadLosses returns those that earlier mounts and commands have left unreported in a home.
-func (k keeper) loadLosses() *losses {
-	hasEnded := func(process uint32) bool { return kernel.Thread(process).HasEnded() }
-	l := newLosses(k)
+// LoadLosses returns those that earlier mounts and commands have left unreported in a home.
+func (k Keeper) LoadLosses() *Losses {
+	hasEnded := func(process uint32) bool { return proc.Thread(process).HasEnded() }
+	l := NewLosses(k)
 	for _, folder := range Unsaved(k.home) {
 		u := k.readUnreported(folder)
 		if u == nil {
@@ -130,7 +132,7 @@ func (k keeper) loadLosses() *losses {
 }
 
 // readUnreported returns nil if a folder has no such loss. One that cannot be read concerns the whole tree.
-func (k keeper) readUnreported(folder string) *unreported {
+func (k Keeper) readUnreported(folder string) *unreported {
 	data, err := os.ReadFile(filepath.Join(folder, unreportedName))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil

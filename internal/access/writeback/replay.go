@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
 	"context"
@@ -13,14 +13,18 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/source"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // One process at a time holds a home, but it may run several commands, and a mount.
 var (
 	// replaying is held to open a log.
-	replaying = newMutex()
+	replaying = semaphore.NewWeighted(1)
 	// liveLogs has the clients whose logs a running mount is writing.
 	liveLogs sync.Map
 )
@@ -31,14 +35,14 @@ func SaveDeferred(ctx context.Context, c *client.Client, home string, logger *sl
 	if !HasDeferred(home) {
 		return nil
 	}
-	if err := replaying.lock(ctx); err != nil {
+	if err := replaying.Acquire(ctx, 1); err != nil {
 		return client.ErrNoAnswer
 	}
-	defer replaying.unlock()
+	defer replaying.Release(1)
 	if _, live := liveLogs.Load(c); live || c.Status().Alarm != nil {
 		return nil
 	}
-	err := replay(ctx, newQueue(c, Options{TempDir: home, Logger: logger}, func([]*ticket) {}))
+	err := replay(ctx, newQueue(c, home, logger))
 	if err != nil && ctx.Err() != nil {
 		err = client.ErrNoAnswer
 	}
@@ -56,7 +60,7 @@ func openLogOf(c *client.Client, home string) (*deferLog, backlog, error) {
 	return openLog(home, box)
 }
 
-func replay(ctx context.Context, q *queue) error {
+func replay(ctx context.Context, q *Queue) error {
 	log, left, err := openLogOf(q.client, q.home)
 	if err != nil {
 		return err
@@ -86,11 +90,11 @@ func replay(ctx context.Context, q *queue) error {
 	running.Go(func() { q.run(saving) })
 	defer running.Wait()
 	defer stop()
-	return q.drain(ctx)
+	return q.Drain(ctx)
 }
 
 // keepDamaged tells of the part of a log that cannot be read, if there is one.
-func (q *queue) keepDamaged(part []byte) error {
+func (q *Queue) keepDamaged(part []byte) error {
 	if len(part) == 0 {
 		return nil
 	}
@@ -99,8 +103,8 @@ func (q *queue) keepDamaged(part []byte) error {
 	if err != nil {
 		return err
 	}
-	anywhere := newTicket(actionWrite, "/")
-	if err := q.keeper().storeLoss(&lossError{report: report, folder: dir}, []*ticket{anywhere}); err != nil {
+	anywhere := NewTicket(ActionWrite, "/")
+	if err := q.keeper().storeLoss(&lossError{report: report, folder: dir}, []*Ticket{anywhere}); err != nil {
 		return err
 	}
 	q.log.Warn("some deferred changes could not be read", "kept in", dir)
@@ -124,7 +128,7 @@ func (b *backlog) wasApplied(ctx context.Context, c *client.Client) (bool, error
 	}
 	if b.tag == 0 || last != b.lastTag {
 		for _, t := range b.inDoubt {
-			t.appended = 0 // Only a condition keeps it from arriving twice.
+			t.Appended = 0 // Only a condition keeps it from arriving twice.
 		}
 	}
 	return showsInHistory(client.SettleFirst(ctx), c, b.inDoubt)
@@ -132,16 +136,16 @@ func (b *backlog) wasApplied(ctx context.Context, c *client.Client) (bool, error
 
 // showsInHistory looks for the update of some tickets. It applied whole or not at all, so one
 // path tells. If that is not found, the changes may be sent again under their conditions.
-func showsInHistory(ctx context.Context, c *client.Client, batch []*ticket) (bool, error) {
+func showsInHistory(ctx context.Context, c *client.Client, batch []*Ticket) (bool, error) {
 	first, last := map[string]entry{}, map[string]entry{}
 	for _, t := range batch {
-		for i, at := range t.paths {
+		for i, at := range t.Paths {
 			if _, known := first[at]; !known {
 				first[at] = t.before[i]
 			}
 			last[at] = entry{}
 		}
-		last[t.paths[len(t.paths)-1]] = t.after
+		last[t.Paths[len(t.Paths)-1]] = t.after
 	}
 	maps.DeleteFunc(last, func(at string, e entry) bool { return e.is(new(first[at])) })
 	paths := slices.Sorted(maps.Keys(last))
@@ -149,7 +153,7 @@ func showsInHistory(ctx context.Context, c *client.Client, batch []*ticket) (boo
 		return hasHeld(ctx, c, paths[i], last[paths[i]])
 	}
 	for _, at := range paths {
-		if found, err := infoAt(ctx, fresh{c}, at); found != nil || err != nil {
+		if found, err := infoAt(ctx, source.Fresh(c), at); found != nil || err != nil {
 			return false, err
 		}
 	}
@@ -158,7 +162,7 @@ func showsInHistory(ctx context.Context, c *client.Client, batch []*ticket) (boo
 
 // hasHeld reports whether a path holds an entry, or did until other machines changed it.
 func hasHeld(ctx context.Context, c *client.Client, at string, want entry) (held bool, err error) {
-	found, err := infoAt(ctx, fresh{c}, at)
+	found, err := infoAt(ctx, source.Fresh(c), at)
 	if err != nil {
 		return false, err
 	}
@@ -176,30 +180,33 @@ func hasHeld(ctx context.Context, c *client.Client, at string, want entry) (held
 		seen++
 		return !held && seen < mostVersions
 	})
-	if isMissing(err) || errors.Is(err, client.ErrExpired) {
+	if meta.IsMissing(err) || errors.Is(err, client.ErrExpired) {
 		return false, nil
 	}
 	return held, err
 }
 
-// startLog gives the queue of a new mount its log, which must be empty. stop closes it once the queue has ended.
-func (q *queue) startLog(ctx context.Context) (stop func(), err error) {
-	if err := replaying.lock(ctx); err != nil {
-		return nil, err
+// openLog gives the queue of a new mount its log, which must be empty.
+func (q *Queue) openLog(ctx context.Context) (err error) {
+	if err := replaying.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	defer replaying.unlock()
+	defer replaying.Release(1)
 	if HasDeferred(q.home) {
-		return nil, errors.New("an earlier mount has left changes to save first")
+		return errors.New("an earlier mount has left changes to save first")
 	}
 	if q.disk, _, err = openLogOf(q.client, q.home); err != nil {
-		return nil, err
+		return err
 	}
 	liveLogs.Store(q.client, nil)
-	return func() {
-		q.disk.file.Close()
-		if !HasDeferred(q.home) {
-			_ = os.Remove(q.disk.file.Name()) // An empty log does no harm.
-		}
-		liveLogs.Delete(q.client)
-	}, nil
+	return nil
+}
+
+// Close leaves what is still queued to the next process that holds the home. The queue must have stopped.
+func (q *Queue) Close() {
+	q.disk.file.Close()
+	if !HasDeferred(q.home) {
+		_ = os.Remove(q.disk.file.Name()) // An empty log does no harm.
+	}
+	liveLogs.Delete(q.client)
 }

@@ -1,6 +1,6 @@
 //go:build linux
 
-package kernel
+package proc
 
 import (
 	"context"
@@ -23,14 +23,14 @@ var (
 )
 
 type systemCall struct {
-	number int
+	Number int
 	args   [6]uint64
 	stack  uint64
 }
 
-// call returns the system call in which the thread is waiting, if that is known within a limit. A request can arrive
+// Call returns the system call in which the thread is waiting, if that is known within a limit. A request can arrive
 // before its thread has gone to sleep. And before Linux 5.7 the file cannot be read until an execve has ended.
-func (t Thread) call(limit time.Duration) (c systemCall, known bool) {
+func (t Thread) Call(limit time.Duration) (c systemCall, known bool) {
 	if t == 0 || !procIsOurs() {
 		return c, false
 	}
@@ -48,7 +48,7 @@ func (t Thread) call(limit time.Duration) (c systemCall, known bool) {
 	}()
 	select {
 	case line := <-lines:
-		_, err := fmt.Sscan(line, &c.number, &c.args[0], &c.args[1], &c.args[2], &c.args[3], &c.args[4], &c.args[5], &c.stack)
+		_, err := fmt.Sscan(line, &c.Number, &c.args[0], &c.args[1], &c.args[2], &c.args[3], &c.args[4], &c.args[5], &c.stack)
 		return c, err == nil && c.stack != 0 // A worker of io_uring has no stack, and shows its maker's call.
 	case <-ctx.Done():
 		return c, false
@@ -59,13 +59,13 @@ func (t Thread) call(limit time.Duration) (c systemCall, known bool) {
 // It lists those, and not the renames, since a 32-bit program's calls have other numbers.
 func (t Thread) IsNotRenaming() bool {
 	calls := []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_BIND, unix.SYS_OPENAT, unix.SYS_STATX}
-	c, known := t.call(5 * time.Second)
-	return known && slices.Contains(slices.Concat(calls, creatingCalls[runtime.GOARCH], readingCalls[runtime.GOARCH]), c.number)
+	c, known := t.Call(5 * time.Second)
+	return known && slices.Contains(slices.Concat(calls, creatingCalls[runtime.GOARCH], readingCalls[runtime.GOARCH]), c.Number)
 }
 
 // WriteFlags returns the RWF_ flags of the thread's pwritev2, or 0 if it is not known to be in one.
 func (t Thread) WriteFlags() uint64 {
-	if c, known := t.call(time.Second); known && c.number == unix.SYS_PWRITEV2 {
+	if c, known := t.Call(time.Second); known && c.Number == unix.SYS_PWRITEV2 {
 		return c.args[5]
 	}
 	return 0
@@ -73,7 +73,7 @@ func (t Thread) WriteFlags() uint64 {
 
 // IsOnlyReading reports whether the thread is known to be in stat, or to be opening something for reading.
 func (t Thread) IsOnlyReading() bool {
-	c, known := t.call(5 * time.Millisecond)
-	opensToRead := c.number == unix.SYS_OPENAT && c.args[2]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) == unix.O_RDONLY
-	return known && (opensToRead || c.number == unix.SYS_STATX || slices.Contains(readingCalls[runtime.GOARCH], c.number))
+	c, known := t.Call(5 * time.Millisecond)
+	opensToRead := c.Number == unix.SYS_OPENAT && c.args[2]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) == unix.O_RDONLY
+	return known && (opensToRead || c.Number == unix.SYS_STATX || slices.Contains(readingCalls[runtime.GOARCH], c.Number))
 }

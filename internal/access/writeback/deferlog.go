@@ -1,6 +1,6 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
 	"bytes"
@@ -16,6 +16,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/holders"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -28,6 +29,8 @@ const (
 	// longestLog is the size at which calls wait for the queue to empty.
 	longestLog = 64 << 20
 )
+
+var checksums = crc32.MakeTable(crc32.Castagnoli)
 
 // The kinds of a logEntry.
 const (
@@ -58,8 +61,8 @@ type logEntry struct {
 
 func entryFor(serial uint64, r *record) *logEntry {
 	return &logEntry{
-		Kind: logDeferred, Serials: []uint64{serial}, Action: r.action, Paths: r.paths, Dirs: r.dirs,
-		Before: r.before, After: r.after, Data: r.data, Leases: r.under, Processes: r.processes, Appended: r.appended,
+		Kind: logDeferred, Serials: []uint64{serial}, Action: r.Action, Paths: r.Paths, Dirs: r.dirs,
+		Before: r.before, After: r.after, Data: r.Data, Leases: r.under, Processes: r.processes, Appended: r.Appended,
 	}
 }
 
@@ -68,7 +71,7 @@ func (e *logEntry) isComplete() bool {
 	return len(e.Serials) > 0 && e.Appended <= int64(len(e.Data)) && (hasPaths || e.Kind != logDeferred)
 }
 
-func entryAbout(kind uint8, tickets []*ticket) *logEntry {
+func entryAbout(kind uint8, tickets []*Ticket) *logEntry {
 	e := &logEntry{Kind: kind}
 	for _, t := range tickets {
 		e.Serials = append(e.Serials, t.serial)
@@ -107,14 +110,14 @@ func (f *framer) frame(e *logEntry) ([]byte, error) {
 	}
 	frame := f.box.Seal(make([]byte, frameHeader), nil, f.buffer.Bytes(), []byte(deferLogName))
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
-	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeader:], castagnoli))
+	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeader:], checksums))
 	return frame, nil
 }
 
 // A backlog is what a log has left unsettled.
 type backlog struct {
-	tickets []*ticket
-	inDoubt []*ticket // the first of them, if their update may have been signed
+	tickets []*Ticket
+	inDoubt []*Ticket // the first of them, if their update may have been signed
 	damaged []byte    // what could not be read
 
 	tag, lastTag client.Tag // of that update, and of the one before it
@@ -140,7 +143,7 @@ func openLog(home string, box cipher.AEAD) (*deferLog, backlog, error) {
 	if err != nil {
 		return nil, backlog{}, errors.Join(err, file.Close())
 	}
-	identity := identityOf(name)
+	identity := holders.IdentityOf(name)
 	left := readFrames(frames, identity, box)
 	return &deferLog{file: file, identity: identity, size: int64(len(all) - len(left.damaged)), framer: framer{box: box}}, left, nil
 }
@@ -154,7 +157,7 @@ func readFrames(frames []byte, identity uint64, box cipher.AEAD) (left backlog) 
 		}
 		var e logEntry
 		payload := frames[frameHeader:end]
-		intact := crc32.Checksum(payload, castagnoli) == binary.BigEndian.Uint32(frames[4:])
+		intact := crc32.Checksum(payload, checksums) == binary.BigEndian.Uint32(frames[4:])
 		if plain, err := box.Open(nil, nil, payload, []byte(deferLogName)); err == nil {
 			payload = plain
 		}
@@ -172,14 +175,14 @@ func readFrames(frames []byte, identity uint64, box cipher.AEAD) (left backlog) 
 }
 
 func (b *backlog) note(e *logEntry) {
-	named := func(t *ticket) bool { return slices.Contains(e.Serials, t.serial) }
+	named := func(t *Ticket) bool { return slices.Contains(e.Serials, t.serial) }
 	switch e.Kind {
 	case logDeferred:
 		r := record{e.Action, e.Paths, e.Dirs, e.Before, e.After, e.Data, e.Appended, e.Leases, e.Processes}
-		b.tickets = append(b.tickets, &ticket{serial: e.Serials[0], record: r, unleased: true})
+		b.tickets = append(b.tickets, &Ticket{serial: e.Serials[0], record: r, unleased: true})
 	case logSending:
-		b.tickets = slices.DeleteFunc(b.tickets, func(t *ticket) bool { return t.serial < e.Serials[0] })
-		b.inDoubt = slices.DeleteFunc(slices.Clone(b.tickets), func(t *ticket) bool { return !named(t) })
+		b.tickets = slices.DeleteFunc(b.tickets, func(t *Ticket) bool { return t.serial < e.Serials[0] })
+		b.inDoubt = slices.DeleteFunc(slices.Clone(b.tickets), func(t *Ticket) bool { return !named(t) })
 		b.tag, b.lastTag = e.Tag, e.LastTag
 	case logSettled:
 		b.tickets = slices.DeleteFunc(b.tickets, named)
@@ -213,7 +216,7 @@ func (l *deferLog) sync() error {
 }
 
 // settle records that some tickets have left the queue, and whether that is empty now.
-func (l *deferLog) settle(done []*ticket, empty bool) error {
+func (l *deferLog) settle(done []*Ticket, empty bool) error {
 	if l == nil || !empty {
 		return l.append(entryAbout(logSettled, done))
 	}

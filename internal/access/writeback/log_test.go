@@ -1,71 +1,17 @@
 //go:build linux
 
-package mount
+package writeback
 
 import (
-	"context"
-	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
-	"syscall"
 	"testing"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
 )
-
-// A logBench has deferred the creation of some files in /d. Nothing saves its queue.
-type logBench struct {
-	lockBench
-	home string
-}
-
-func newLogBench(t *testing.T, names ...string) logBench {
-	b := logBench{newLockBench(t), t.TempDir()}
-	alice := b.fs.client
-	_, err := alice.Apply(t.Context(), client.Mkdir("/d", client.Attr{}))
-	b.check(err)
-	b.fs.TempDir = b.home
-	b.fs.Writeback = true
-	b.fs.queue = newQueue(alice, b.fs.Options, nil)
-	b.fs.queue.disk, _, err = openLogOf(alice, b.home)
-	b.check(err)
-	t.Cleanup(func() { b.fs.queue.disk.file.Close() })
-	for alice.Owned("/d/f") == nil {
-		if _, err := alice.Own(t.Context(), "/d"); !errors.Is(err, client.ErrLocked) {
-			b.check(err)
-		}
-	}
-	dir := fuse.InHeader{NodeId: b.walk("d").id}
-	for _, name := range names {
-		b.wantOK(b.fs.Mknod(nil, &fuse.MknodIn{InHeader: dir, Mode: syscall.S_IFREG | 0o644}, name, new(fuse.EntryOut)))
-	}
-	if len(b.fs.queue.tickets) != len(names) {
-		t.Fatalf("%d changes were deferred", len(b.fs.queue.tickets))
-	}
-	return b
-}
-
-func (b logBench) replay() {
-	b.Helper()
-	b.check(SaveDeferred(b.Context(), b.fs.client, b.home, slog.New(slog.DiscardHandler)))
-	if HasDeferred(b.home) {
-		b.Error("the log is not empty")
-	}
-}
-
-func (b logBench) wantNames(want map[string]bool) {
-	b.Helper()
-	for name, exists := range want {
-		if _, err := b.cluster.Client("bob").Stat(b.Context(), "/d/"+name); (err == nil) != exists {
-			b.Errorf("%s gives %v", name, err)
-		}
-	}
-}
 
 func TestAnUpdateThatADeadMountHadSentIsNotMadeAgain(t *testing.T) {
 	for name, theirs := range map[string][]client.Change{
@@ -74,8 +20,8 @@ func TestAnUpdateThatADeadMountHadSentIsNotMadeAgain(t *testing.T) {
 		"removed":   {client.Unlink("/d/sent")},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newLogBench(t, "sent", "waiting")
-			b.check(b.fs.queue.send(context.WithValue(t.Context(), fromQueueKey{}, true), b.fs.queue.tickets[:1]))
+			b := newQueueBench(t, "sent", "waiting")
+			b.check(b.queue.Send(t.Context(), b.queue.tickets[:1]))
 			if theirs != nil {
 				b.applyAsBob(theirs...)
 			}
@@ -89,14 +35,14 @@ func TestAnUpdateThatADeadMountHadSentIsNotMadeAgain(t *testing.T) {
 }
 
 func TestAnUpdateThatADeadMountWasAboutToSendIsMade(t *testing.T) {
-	b := newLogBench(t, "first", "second")
-	b.check(b.fs.queue.disk.append(entryAbout(logSending, b.fs.queue.tickets)))
+	b := newQueueBench(t, "first", "second")
+	b.check(b.queue.disk.append(entryAbout(logSending, b.queue.tickets)))
 	b.replay()
 	b.wantNames(map[string]bool{"first": true, "second": true})
 }
 
 func TestALoggedChangeReachesNoDirectoryThatHasTakenThePlaceOfItsOwn(t *testing.T) {
-	b := newLogBench(t, "file")
+	b := newQueueBench(t, "file")
 	b.applyAsBob(client.Rename("/d", "/old"), client.Mkdir("/d", client.Attr{}))
 	b.replay()
 	b.wantNames(map[string]bool{"file": false})
@@ -108,7 +54,7 @@ func TestALoggedChangeReachesNoDirectoryThatHasTakenThePlaceOfItsOwn(t *testing.
 func TestALogThatIsCutShortOrDamagedGivesItsBeginning(t *testing.T) {
 	for name, damaged := range map[string]bool{"cut short": false, "damaged": true} {
 		t.Run(name, func(t *testing.T) {
-			b := newLogBench(t, "first", "second")
+			b := newQueueBench(t, "first", "second")
 			file := filepath.Join(b.home, deferLogName)
 			log, err := os.ReadFile(file)
 			b.check(err)
@@ -140,14 +86,14 @@ func TestALogOfAnotherVersionIsLeftAlone(t *testing.T) {
 // The bytes were written by the first program that had this log.
 func TestALogOfVersionOneIsRead(t *testing.T) {
 	want := record{
-		action: actionWrite, paths: []string{"/d/f"}, dirs: []uint64{7}, before: []entry{{Inode: 9, Mode: 0o644, Changed: 1}}, data: []byte("text"),
+		Action: ActionWrite, Paths: []string{"/d/f"}, dirs: []uint64{7}, before: []entry{{Inode: 9, Mode: 0o644, Changed: 1}}, Data: []byte("text"),
 		after: entry{Inode: 9, Mode: 0o600, UID: 1, GID: 2, Zone: 3, Modified: 4, Accessed: 5, Changed: 6, Xattrs: map[string][]byte{"user.a": []byte("b")}},
 	}
 	home := t.TempDir()
 	if err := os.WriteFile(filepath.Join(home, deferLogName), fixture.Must(os.ReadFile("testdata/deferred-1")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	log, left, err := openLogOf(newLockBench(t).fs.client, home)
+	log, left, err := openLogOf(inproc.Start(t, 1, "alice").Client("alice"), home)
 	if err != nil {
 		t.Fatal(err)
 	}
