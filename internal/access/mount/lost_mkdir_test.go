@@ -10,25 +10,37 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/vfs/meta"
 	"forkguard.dev/forkguard/internal/access/writeback"
+	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
-// mountWithLostMkdir returns the folder of a mount that has lost a deferred mkdir of /new.
+// mountWithLostMkdir returns a folder of a mount whose home has lost a deferred mkdir of "new" there.
 func mountWithLostMkdir(t *testing.T) string {
+	ctx, home, quiet := t.Context(), t.TempDir(), slog.New(slog.DiscardHandler)
+	alice := inproc.Start(t, 1, "alice").Client("alice")
+	fixture.Must(alice.Apply(ctx, client.Mkdir("/d", client.Attr{})))
+	queue := fixture.Must(writeback.Open(ctx, writeback.Config{
+		Client: alice, Home: home, Logger: quiet, Losses: writeback.NewLosses(writeback.NewKeeper(alice, home)),
+		KeepBusy: func() (func(), error) { return func() {}, nil }, CheckRoom: func(int64) error { return nil },
+	}))
+	mkdir := func() *writeback.Ticket {
+		return writeback.NewTicket(writeback.ActionMkdir, "/d/new", client.Mkdir("/d/new", client.Attr{}))
+	}
+	for !queue.Offer(ctx, mkdir(), func() []writeback.Effect { return []writeback.Effect{{Path: "/d/new"}} }) {
+		_, _ = alice.Own(ctx, "/d") // It is refused for a while after a write.
+	}
+	queue.Close()
+	fixture.Must(alice.Apply(ctx, client.Rename("/d", "/old"), client.Mkdir("/d", client.Attr{})))
+	fixture.Must(0, writeback.SaveDeferred(ctx, alice, home, quiet))
 	dir := t.TempDir()
-	options := Options{Writeback: true, TempDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
-	m, err := Start(inproc.Start(t, 1, "alice").Client("alice"), dir, options)
+	m, err := Start(alice, dir, Options{Writeback: true, TempDir: home, Logger: quiet})
 	if err != nil {
 		t.Skip(err)
 	}
-	t.Cleanup(func() { m.Close(context.Background()) }) // It reports the loss.
-	m.fs.losses.Add(writeback.NewTicket(writeback.ActionMkdir, "/new"), errors.New("the lease was lost"))
-	return dir
+	t.Cleanup(func() { m.Close(context.Background()) })
+	return dir + "/d"
 }
 
 func TestCallsBelowALostMkdirReportTheLoss(t *testing.T) {
@@ -52,20 +64,5 @@ func TestCallsBelowALostMkdirReportTheLoss(t *testing.T) {
 	}
 	if err := errors.Join(os.Mkdir(dir+"/new", 0o755), os.WriteFile(dir+"/new/file", nil, 0o644)); err != nil {
 		t.Fatal(err)
-	}
-}
-
-// The node is a working directory's. Another machine has made a directory of that name.
-func TestADirectoryWhoseMkdirWasLostIsNotTheOneThatHasItsName(t *testing.T) {
-	b := newLockBench(t)
-	info := client.Info{Mode: meta.RootMode}
-	meta.ChooseInode(&info)
-	lost := b.fs.add(b.fs.nodes[fuse.FUSE_ROOT_ID], "new", info)
-	b.applyAsBob(client.Mkdir("/new", client.Attr{}))
-	header := fuse.InHeader{NodeId: lost.id}
-	lookup := b.fs.Lookup(nil, &header, "sub", new(fuse.EntryOut))
-	mkdir := b.fs.Mkdir(nil, &fuse.MkdirIn{InHeader: header}, "sub", new(fuse.EntryOut))
-	if lookup != fuse.EIO || mkdir != fuse.EIO {
-		t.Errorf("a lookup and a mkdir have ended with %v and %v", lookup, mkdir)
 	}
 }

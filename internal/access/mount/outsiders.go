@@ -3,9 +3,12 @@
 package mount
 
 import (
+	"log/slog"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/internal/access/vfs"
 )
 
 // An outsiderGuard lets callers from outside the mount's PID namespace read and lock, but change nothing. Their requests name no thread,
@@ -13,7 +16,8 @@ import (
 // for a harmless signal and saved all the same, or reach a shared file that they had covered with a private one.
 // See journal/outsiders-only-read.md.
 type outsiderGuard struct {
-	*fileSystem
+	*server
+	log       *slog.log
 	explained sync.Once
 }
 
@@ -23,7 +27,7 @@ func (g *outsiderGuard) refuses(h *fuse.InHeader) bool {
 		return false
 	}
 	g.explained.Do(func() {
-		g.Logger.Error("programs outside this mount's PID namespace can only read, and their changes fail with EACCES. " +
+		g.log.Error("programs outside this mount's PID namespace can only read, and their changes fail with EACCES. " +
 			"Run the mount in their namespace or the host's: docker run --pid, or shareProcessNamespace or hostPID in Kubernetes")
 	})
 	return true
@@ -41,72 +45,70 @@ func (g *outsiderGuard) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fus
 	if in.Mask&fuse.W_OK != 0 && in.Pid == 0 {
 		return fuse.EACCES
 	}
-	return g.fileSystem.Access(interrupt, in)
+	return g.server.Access(interrupt, in)
 }
 
 func (g *outsiderGuard) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if wanted(in.Flags)&fuse.W_OK != 0 && g.refuses(&in.InHeader) {
+	if vfs.OpensToWrite(in.Flags) && g.refuses(&in.InHeader) {
 		return fuse.EACCES
 	}
-	return g.fileSystem.Open(interrupt, in, out)
+	return g.server.Open(interrupt, in, out)
 }
 
 // Write comes through a descriptor that an outsider has inherited. The kernel names no thread for a mapping's pages either.
 func (g *outsiderGuard) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 || !g.refuses(&in.InHeader) {
-		return g.fileSystem.Write(interrupt, in, data)
+		return g.server.Write(interrupt, in, data)
 	}
-	if g.mayBeCached(in) {
-		g.dropFailedWrite(in)
-	}
+	g.fs.RefuseWrite(writeOf(interrupt, in))
 	return 0, fuse.EACCES
 }
 
 func (g *outsiderGuard) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.fileSystem.Fallocate(interrupt, in) })
+	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.server.Fallocate(interrupt, in) })
 }
 
 func (g *outsiderGuard) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.fileSystem.SetAttr(interrupt, in, out) })
+	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.server.SetAttr(interrupt, in, out) })
 }
 
 func (g *outsiderGuard) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.fileSystem.SetXAttr(interrupt, in, name, value) })
+	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.server.SetXAttr(interrupt, in, name, value) })
 }
 
 func (g *outsiderGuard) RemoveXAttr(interrupt <-chan struct{}, h *fuse.InHeader, name string) fuse.Status {
-	return g.unlessRefused(h, func() fuse.Status { return g.fileSystem.RemoveXAttr(interrupt, h, name) })
+	return g.unlessRefused(h, func() fuse.Status { return g.server.RemoveXAttr(interrupt, h, name) })
 }
 
 func (g *outsiderGuard) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.fileSystem.Create(interrupt, in, name, out) })
+	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.server.Create(interrupt, in, name, out) })
 }
 
 func (g *outsiderGuard) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.fileSystem.Mkdir(interrupt, in, name, out) })
+	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.server.Mkdir(interrupt, in, name, out) })
 }
 
 func (g *outsiderGuard) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.fileSystem.Mknod(interrupt, in, name, out) })
+	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.server.Mknod(interrupt, in, name, out) })
 }
 
 func (g *outsiderGuard) Symlink(interrupt <-chan struct{}, h *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return g.unlessRefused(h, func() fuse.Status { return g.fileSystem.Symlink(interrupt, h, target, name, out) })
+	return g.unlessRefused(h, func() fuse.Status { return g.server.Symlink(interrupt, h, target, name, out) })
 }
 
 func (g *outsiderGuard) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.fileSystem.Link(interrupt, in, name, out) })
+	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.server.Link(interrupt, in, name, out) })
 }
 
 func (g *outsiderGuard) Unlink(interrupt <-chan struct{}, h *fuse.InHeader, name string) fuse.Status {
-	return g.unlessRefused(h, func() fuse.Status { return g.fileSystem.Unlink(interrupt, h, name) })
+	return g.unlessRefused(h, func() fuse.Status { return g.server.Unlink(interrupt, h, name) })
 }
 
 func (g *outsiderGuard) Rmdir(interrupt <-chan struct{}, h *fuse.InHeader, name string) fuse.Status {
-	return g.unlessRefused(h, func() fuse.Status { return g.fileSystem.Rmdir(interrupt, h, name) })
+	return g.unlessRefused(h, func() fuse.Status { return g.server.Rmdir(interrupt, h, name) })
 }
 
-// Rename is not all that an outsider's rename can come to: see keepApart.
+// Rename is not all that an outsider's rename can come to: see vfs/asker.go.
 func (g *outsiderGuard) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
-	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.fileSystem.Rename(interrupt, in, from, to) })
+	return g.unlessRefused(&in.InHeader, func() fuse.Status { return g.server.Rename(interrupt, in, from, to) })
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAPanicInARequestIsNotSwallowed(t *testing.T) {
-	handler := (&Options{Logger: slog.Default()}).forKernel().PanicHandler
+	handler := forKernel(Options{Logger: slog.Default()}).PanicHandler
 	if handler == nil {
 		t.Fatal("go-fuse would answer EIO, and go on")
 	}

@@ -1,0 +1,189 @@
+//go:build linux
+
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/meta"
+)
+
+// A listing is what an open directory held when its reading began. The kernel
+// sends one request at a time for it.
+type listing struct {
+	entries []DirEntry
+	hidden  error // takes the place of the end, if a protection hides some entries
+}
+
+func (f *FS) OpenDir(in *Request, out *Opened) syscall.Errno {
+	return f.serve(byPath, in, func(ctx context.Context, dir *node) error {
+		if f.reader.queue.IsEmpty() {
+			f.reader.snapshot.ExpectReads() // Whoever lists a directory mostly looks at its entries next.
+		}
+		if err := f.reader.confirmViewed(ctx, dir); err != nil {
+			return err
+		}
+		if err := cmp.Or(f.versions.recheck(ctx, dir), f.versions.allow(ctx, in.Caller, dir, unix.R_OK)); err != nil {
+			return err
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		out.Handle = f.table.next()
+		f.names.listings[out.Handle] = &listing{}
+		dir.opens++
+		return nil
+	})
+}
+
+func (f *FS) ReadDir(in *ReadRequest, add func(DirEntry) bool) syscall.Errno {
+	return f.serve(byDescriptor, &in.Request, func(ctx context.Context, dir *node) error {
+		f.mu.Lock()
+		l := f.names.listings[in.Handle]
+		f.mu.Unlock()
+		if in.Offset == 0 || l.entries == nil {
+			if err := f.reader.gatherTwins(ctx, dir); err != nil {
+				return err
+			}
+			err := f.reader.enter(ctx, 1, func() (err error) {
+				l.entries, err = f.names.list(ctx, dir)
+				return err
+			})
+			if err != nil && !errors.Is(err, client.ErrUnprotected) {
+				return err
+			}
+			l.hidden = err
+		}
+		if in.Offset >= uint64(len(l.entries)) {
+			return l.hidden
+		}
+		for i := in.Offset; i < uint64(len(l.entries)) && add(l.entries[i]); i++ {
+		}
+		return nil
+	})
+}
+
+// list returns what a directory holds, with the files being created in it here. It fails
+// with ErrNotExist only for one that is proved to be removed, as the C library takes that for "empty".
+func (ns *namespace) list(ctx context.Context, dir *node) ([]DirEntry, error) {
+	entry := func(name string, n *node) DirEntry {
+		return DirEntry{Name: name, Inode: n.inode(), Mode: meta.UnixMode(&n.info)}
+	}
+	for {
+		ns.mu.Lock()
+		at := dir.path()
+		entries := []DirEntry{entry(".", dir), entry("..", cmp.Or(dir.parent, dir))}
+		for _, n := range ns.table.newFilesIn(dir) {
+			entries = append(entries, entry(n.name, n))
+		}
+		ns.mu.Unlock()
+		listed, err := ns.reader.listVisible(ctx, at, func(info client.Info) bool {
+			entries = append(entries, DirEntry{Name: info.Name, Inode: ns.table.numberOf(&info), Mode: meta.UnixMode(&info)})
+			return true
+		})
+		if errors.Is(err, client.ErrUnprotected) {
+			return entries, err
+		}
+		if err != nil && !meta.IsMissing(err) {
+			return nil, err
+		}
+		if err == nil && ns.reader.recognize(dir, at, &listed) {
+			slices.SortFunc(entries[2:], func(a, b DirEntry) int { return strings.Compare(a.Name, b.Name) })
+			return slices.CompactFunc(entries, func(a, b DirEntry) bool { return a.Name == b.Name }), nil
+		}
+		if err := ns.reader.relocateByPath(ctx, dir, at); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// numberOf returns the inode number that stat gives for an entry.
+func (nt *nodeTable) numberOf(info *client.Info) uint64 {
+	nt.mu.Lock()
+	defer nt.mu.Unlock()
+	if nodes := nt.nodesOf(info); len(nodes) > 0 {
+		return nodes[0].inode()
+	}
+	return meta.Inode(info)
+}
+
+// nodesOfDir returns dir, and any other node that it has: see findRenamedDir. The caller holds mu.
+func (nt *nodeTable) nodesOfDir(dir *node) []*node {
+	isElsewhere := func(n *node) bool { return n == dir || n.path() != dir.path() }
+	return append(slices.DeleteFunc(nt.nodesOf(&dir.info), isElsewhere), dir)
+}
+
+// gatherTwins comes before dir's names are looked at. If another machine has moved it, new files may be open under another
+// of its nodes, which has an older path. An ID alone proves nothing, so both are followed. The caller is outside the gate.
+func (rd *reader) gatherTwins(ctx context.Context, dir *node) error {
+	follow := func(n *node, relocate func(context.Context, *node, string) error) error {
+		return rd.enter(ctx, 1, func() error { return relocate(ctx, n, rd.table.pathOf(n)) })
+	}
+	for _, twin := range rd.table.strayTwins(dir) {
+		err := follow(twin, rd.relocate)
+		if err == nil && rd.table.pathOf(twin) != rd.table.pathOf(dir) {
+			err = follow(dir, rd.relocateByPath)
+		}
+		if err != nil && !meta.IsMissing(err) && !errors.Is(err, client.ErrUntraced) { // Those files' own saves fail likewise.
+			return err
+		}
+	}
+	return nil
+}
+
+// strayTwins returns the other nodes of dir that have new files, and another path.
+func (nt *nodeTable) strayTwins(dir *node) []*node {
+	nt.mu.Lock()
+	defer nt.mu.Unlock()
+	if len(nt.byID[dir.info.ID]) < 2 {
+		return nil
+	}
+	return slices.DeleteFunc(nt.nodesOf(&dir.info), func(twin *node) bool {
+		return twin.path() == dir.path() || len(twin.newFiles()) == 0
+	})
+}
+
+// newFiles returns those of n's children that have no entry yet. The caller holds mu.
+func (n *node) newFiles() (files []*node) {
+	for _, child := range n.children {
+		if child.isNew {
+			files = append(files, child)
+		}
+	}
+	return files
+}
+
+// newFilesIn returns the files in dir that have no entry yet. The caller holds mu.
+func (nt *nodeTable) newFilesIn(dir *node) (files []*node) {
+	for _, twin := range nt.nodesOfDir(dir) {
+		files = append(files, twin.newFiles()...)
+	}
+	return files
+}
+
+// checkEmpty finds what the servers cannot: entries that are not saved yet.
+func (nt *nodeTable) checkEmpty(dir *node) error {
+	nt.mu.Lock()
+	defer nt.mu.Unlock()
+	if len(nt.newFilesIn(dir)) > 0 {
+		return syscall.ENOTEMPTY
+	}
+	return nil
+}
+
+func (f *FS) ReleaseDir(in *HandleRequest) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.names.listings, in.Handle)
+	if dir := f.table.nodes[in.Node]; dir != nil {
+		dir.opens--
+		f.table.collect(dir)
+	}
+}

@@ -1,0 +1,104 @@
+//go:build linux
+
+package vfs
+
+import (
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// Bob changes the file before each of Alice's attempts, for as long as the turn is free.
+func TestALargeAppendGetsItsTurnAndIsSentAboutOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is about sizes")
+	}
+	const size = 24 << 20
+	b := newLockBench(t)
+	bob := b.cluster.Client("bob")
+	_, err := bob.WriteFile(t.Context(), "/lock", []byte("first;"))
+	b.check(err)
+	b.check(b.fs.locker.showNewest(t.Context(), b.file))
+	in := b.openToWrite(b.file)
+	large := make([]byte, size)
+	rand.NewChaCha8([32]byte{}).Read(large)
+
+	log := "first;"
+	races := 0
+	b.fs.client.OrderUpdates(beforeUpdate(func() {
+		holder, err := b.bob.Test(t.Context(), turnRange)
+		if err == nil && holder == nil && races < 20 {
+			races++
+			log += "line;"
+			_, err = bob.WriteFile(t.Context(), "/lock", []byte(log))
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}))
+	in.Flags = syscall.O_APPEND | syscall.O_SYNC
+	in.Offset = uint64(len(log))
+	b.write(in, string(large))
+	if races == 20 {
+		t.Fatal("the append has lost every race")
+	}
+	// Each lost race sends the first block again, which has up to 4 MB.
+	if sent, _, _ := b.fs.client.Traffic(); int(sent) > size+(races+1)*4<<20 {
+		t.Errorf("%d MB were sent in %d attempts", sent>>20, races+1)
+	}
+	b.wantSaved(in, "/lock", log+string(large))
+	b.wantHeld(turnRange.Start, false)
+}
+
+// beginToAppend opens the file and saves a first append, which does not look at the turn.
+func (b lockBench) beginToAppend() *WriteRequest {
+	in := b.openToWrite(b.file)
+	in.Flags = syscall.O_APPEND
+	b.write(in, "first;")
+	b.wantSaved(in, "/lock", "first;")
+	in.Offset = uint64(len("first;"))
+	return in
+}
+
+func TestAnAppendWaitsWhileAnotherHasTheTurn(t *testing.T) {
+	b := newLockBench(t)
+	in := b.beginToAppend()
+	began := time.Now()
+	b.check(b.bob.TryLock(t.Context(), turnRange))
+	b.write(in, "line;")
+	saved := make(chan syscall.Errno, 1)
+	go func() { saved <- b.fs.Fsync(&HandleRequest{Request: in.Request, Handle: in.Handle}) }()
+	select {
+	case status := <-saved:
+		if time.Since(began) < time.Second { // On a machine that stalls, the turn may have run out.
+			t.Fatalf("the append has ended with %v", status)
+		}
+	case <-time.After(3 * turnInterval):
+	}
+	b.check(b.bob.Unlock(t.Context(), turnRange))
+	b.wantSaved(in, "/lock", "first;line;")
+}
+
+func TestTheTurnAndProgramsLocksLeaveEachOtherAlone(t *testing.T) {
+	b := newLockBench(t)
+	in := b.beginToAppend()
+	b.check(b.bob.TryLock(t.Context(), turnRange))
+	b.check(b.lock(t.Context(), in.Handle, 0))
+	b.fs.locker.unlockHandle(in.Handle)
+
+	b.check(b.bob.TryLock(t.Context(), client.WholeFile(true)))
+	b.write(in, "line;")
+	b.wantSaved(in, "/lock", "first;line;")
+}
+
+func TestATurnThatIsNeverGivenUpStopsNoAppend(t *testing.T) {
+	b := newLockBench(t)
+	b.fs.saver.longestTurn = turnInterval
+	in := b.beginToAppend()
+	b.check(b.bob.TryLock(t.Context(), turnRange))
+	b.write(in, "line;")
+	b.wantSaved(in, "/lock", "first;line;")
+}
