@@ -17,7 +17,7 @@ import (
 // See journal/outsiders-only-read.md.
 type outsiderGuard struct {
 	*server
-	log       *slog.log
+	log       *slog.Logger
 	explained sync.Once
 }
 
