@@ -22,10 +22,13 @@ const maxCachedEdit = 8 << 20
 
 // Rewrite is [Client.Upload] for a new version of f, to be written at path. Of
 // a large file it reads and sends only the segments of 16 KB that the edit touches, and
-// holes take no room.
+// holes take no room. Those of a small edit are sent with its update.
 func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, error) {
 	c := f.client
 	place, err := c.locate(ctx, path)
+	if err == nil {
+		err = f.sendUnsent(ctx)
+	}
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}
@@ -38,17 +41,22 @@ func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, erro
 	}
 	alive := c.keepAlive(ctx)
 	defer alive.stop()
+	unsent := new(unsentBlocks)
 	var made atomic.Int64
-	keep := func(h format.Hash, block []byte) { // The next edit is likely to need it.
-		if made.Add(int64(len(block))) <= maxCachedEdit {
-			c.cache.Remember(h, block)
+	put := func(ctx context.Context, h format.Hash, block []byte) (err error) {
+		if !unsent.take(h, block) {
+			err = c.putBlock(ctx, h, block)
 		}
+		if err == nil && made.Add(int64(len(block))) <= maxCachedEdit {
+			c.cache.Remember(h, block) // The next edit is likely to need it.
+		}
+		return err
 	}
-	ref, block, err := c.writer.Noting(alive.add).Keeping(keep).Rewrite(ctx, base, content.NewReader(f.info.ref, f.source(keepBlocks)), e)
+	ref, block, err := c.writer.Noting(alive.add).Through(put).Rewrite(ctx, base, content.NewReader(f.info.ref, f.source(keepBlocks)), e)
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}
-	return &Content{ref, block, new(originAt(place.tags))}, nil
+	return &Content{ref: ref, block: block, unsent: unsent, uploadedFor: new(originAt(place.tags))}, nil
 }
 
 // Seal is [Client.Upload] for up to 768 KB that waits for no server: the bytes
@@ -65,7 +73,7 @@ func (c *Client) Seal(ctx context.Context, path string, data []byte) (*Content, 
 	if block != nil {
 		c.cache.Put(ref.Root, block)
 	}
-	return &Content{ref, block, new(originAt(place.tags))}, nil
+	return &Content{ref: ref, block: block, uploadedFor: new(originAt(place.tags))}, nil
 }
 
 // OpenCached is [Client.OpenInfo] that also reports whether the whole file is in
@@ -83,6 +91,7 @@ func (i Info) WithContent(n *Content) Info {
 	i.Tree = n.ref.Root
 	i.Version = 0
 	i.ref = n.ref
+	i.unsent = n.unsent
 	i.keyIsWrapped = false
 	i.generation = nil
 	i.isOwnWrite = true

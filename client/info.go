@@ -52,6 +52,7 @@ type Info struct {
 
 	// ref lacks its key for as long as locked is set: see unlocked.
 	ref          content.Ref
+	unsent       *unsentBlocks // of an own edit
 	keyIsWrapped bool
 	wrapped      secret.WrappedKey
 	generation   *secret.KeySet  // that ref's key was under

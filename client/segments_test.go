@@ -163,3 +163,27 @@ func testALostSegmentIsTampering(t *testing.T) {
 	_, err := file.ReadAt(bob.ctx, make([]byte, 1), 2<<20)
 	bob.is(err, client.ErrTampering)
 }
+
+func TestAnEditThatWasNeverSavedCanBeReadCopiedAndEdited(t *testing.T) {
+	faketime.Test(t, testAnEditThatWasNeverSavedCanBeReadCopiedAndEdited)
+}
+
+func testAnEditThatWasNeverSavedCanBeReadCopiedAndEdited(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	data := []byte(noiseText(1, 3<<20))
+	alice.apply(alice.file("/f", string(data)))
+	edited := func(file *client.File, at int64) *client.File {
+		data[at]++
+		edit := client.Edit{Size: 3 << 20, Kept: 3 << 20, Written: []client.Extent{{Start: at, End: at + 1}}, Bytes: bytes.NewReader(data)}
+		content, err := file.Rewrite(alice.ctx, "/f", edit)
+		alice.ok(err)
+		return alice.OpenInfo(file.Info().WithContent(content))
+	}
+	second := edited(edited(alice.OpenInfo(alice.stat("/f")), 5), 2<<20)
+	var got bytes.Buffer
+	if err := second.Verify(alice.ctx, &got); err != nil || !bytes.Equal(got.Bytes(), data) {
+		t.Fatalf("it reads as %d other bytes: %v", got.Len(), err)
+	}
+	alice.apply(client.Write("/copy", second.Content(), none))
+	bob.verifies("/copy", data)
+}

@@ -35,6 +35,9 @@ func (f *File) source(c caching) blockSource { return blockSource{f, c} }
 
 func (s blockSource) Block(ctx context.Context, h format.Hash, size int) ([]byte, error) {
 	f, cache := s.file, s.file.client.cache
+	if block := f.info.unsent.get(h); block != nil {
+		return block, nil
+	}
 	if s.caching == bypassCache {
 		return f.fetch(ctx, h, size)
 	}
@@ -114,8 +117,8 @@ func (s blockSource) cachedSegments(h format.Hash, run format.SegmentRun) []byte
 }
 
 func (s blockSource) excerpt(ctx context.Context, h format.Hash, run format.SegmentRun) (format.Excerpt, error) {
-	var block []byte
-	if s.caching != bypassCache {
+	block := s.file.info.unsent.get(h)
+	if block == nil && s.caching != bypassCache {
 		block = s.file.client.cache.Get(h)
 	}
 	if block == nil {

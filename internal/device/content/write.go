@@ -41,17 +41,11 @@ func (w *Writer) Noting(note func(block format.Hash, keptLevels uint8)) *Writer 
 	return &noting
 }
 
-// Keeping returns a writer within w's bound that also hands each block to keep, once it is stored.
-func (w *Writer) Keeping(keep func(format.Hash, []byte)) *Writer {
-	keeping := *w
-	keeping.put = func(ctx context.Context, h format.Hash, block []byte) error {
-		err := w.put(ctx, h, block)
-		if err == nil {
-			keep(h, block)
-		}
-		return err
-	}
-	return &keeping
+// Through returns a writer within w's bound that hands its blocks to another Putter.
+func (w *Writer) Through(put Putter) *Writer {
+	other := *w
+	other.put = put
+	return &other
 }
 
 // Write encrypts and stores all of r, which may be Sparse. The only block of a Small file is not

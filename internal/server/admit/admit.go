@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/reach"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
@@ -60,6 +61,8 @@ func NewTable(disks func() (left uint64, isFull bool)) *Table {
 // A User is what one has of the node.
 type User struct {
 	Replies, ArchiveCalls, Fetches, BlockChecks Permits
+	// Findings spare those checks the blocks that they have just seen.
+	Findings reach.RecentFindings
 
 	id      format.UserID
 	table   *Table

@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,7 @@ type blockCheck struct {
 	done    chan struct{}
 
 	// These may be read once done is closed.
-	historySize    uint64 // before it began
+	historySize    uint64 // before it began, or an earlier one on which it relies
 	storedDirectly bool   // the log need not carry any blocks
 	missing        int
 	err            error
@@ -116,15 +117,21 @@ func (s *session) runCheck(ctx context.Context, c *blockCheck, v *save, carried 
 	s.workers.Go(func() { s.watchCheck(c) })
 	ctx = blocks.WithProgress(ctx, c.step)
 	var missing []format.Hash
+	search := blockSearch{policy: f.policy(), limit: maxUpdateBlocks, step: c.step} // a later bar makes the update void
+	isIndexed := slices.ContainsFunc(v.entry.Structure.Update.Changes, indexed)
+	if isIndexed {
+		search.earlier = s.limits.Findings.Get(c.historySize, search.policy)
+		c.historySize = min(c.historySize, search.earlier.HistorySize)
+	}
 	if len(carried) > 0 {
 		c.err = f.Blocks.Put(ctx, carried)
 	}
 	if c.err == nil && len(others) > 0 {
 		missing, c.err = f.Blocks.Lost(ctx, others)
 	}
-	if c.err == nil && len(missing) == 0 {
-		policy := f.policy() // a later bar makes the update void
-		missing, c.err = s.missingBelow(ctx, policy, v.entry.Structure.Update.Changes, maxUpdateBlocks, c.step)
+	if c.err == nil && len(missing) == 0 && isIndexed {
+		search.noteStored(carried)
+		missing, c.err = s.missingBelow(ctx, search, v.entry.Structure.Update.Changes)
 	}
 	if c.err == nil && len(missing) == 0 {
 		c.err = s.checkSizes(ctx, v, c.step)

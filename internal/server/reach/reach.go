@@ -17,6 +17,8 @@ type Walker struct {
 	Visit func([]format.Hash) error // is given the children of each index
 	// IsPurged, unless nil, reports the blocks that are gone on purpose. A purged version can be an index inside a longer one.
 	IsPurged func(format.Hash) bool
+	// Skips, unless nil, is asked before each index is read, and reports whether to leave out all below it.
+	Skips func(index format.Hash, levels uint8) bool
 
 	seen sync.Map
 }
@@ -35,7 +37,7 @@ func (w *Walker) Below(ctx context.Context, root format.Hash, levels uint8) erro
 	if levels < 2 || levels > maxLevels || w.IsPurged != nil && w.IsPurged(root) {
 		return nil
 	}
-	if _, seen := w.seen.LoadOrStore(index{root, levels}, nil); seen {
+	if _, seen := w.seen.LoadOrStore(index{root, levels}, nil); seen || w.Skips != nil && w.Skips(root, levels) {
 		return nil
 	}
 	block, err := w.Get(ctx, root)
