@@ -17,7 +17,7 @@ That is the servers' own word, which is enough: a dishonest one can keep the cip
 
 Sweeping by the served states in every round would be simpler. It was not tried, since it reads the whole tree a second time, and with a retention of more than five minutes the horizon is cold, where sweeps are exact already.
 
-**The second try was false too.** A review of the changed tests would not accept the first two rows as limits, and an independent test of purges found the next three. The last two were found while fixing those.
+**The second try was false too.** A review of the changed tests would not accept the first two rows as limits, and an independent test of purges found the next three. Two more were found while fixing those, and the last by a test that failed 6 runs of 24 under load, and then none of 48.
 
 | why the version stayed, or the purge failed | what is done now |
 | --- | --- |
@@ -28,6 +28,7 @@ Sweeping by the served states in every round would be simpler. It was not tried,
 | With `retention forever` no round came after a restart, so `purge` failed for ever. | The figure is stored, and rounds go on once anything has expired. So clients keep their uploads alive under any retention. |
 | A snapshot was removed after the sweep. No purge could name its versions, and the figure still stood. | The figure falls to that snapshot's size until the next sweep. |
 | A node that has yet to sweep can send garbage to one that has. | The figure is dropped when a block arrives that was last used before the sweep's cut. |
+| Repair's questions count as uses, and ages travel in whole seconds, so each hop made a block up to a second newer. Rounds that keep their old pace have no slack for that. | A node that keeps its own copy adds three seconds to the age. |
 
 **Why overwrite.** Rewriting every pack that has garbage would copy up to all blocks in each round, and doing so only for a purge would need a new call and could take hours.
 Zeros cost one write of the garbage that compaction leaves, which is under a quarter of a pack, and one sync for each such pack. A list of dropped names would keep the bytes.
@@ -40,5 +41,5 @@ Cutting it at each round would make every node that was down take a snapshot.
 
 **Tests.** `TestAPurgeErasesAVersionThatHasExpired`, `TestAPurgeSucceedsOnlyWhileEveryNodeHasFreedWhatExpired`, `TestSweepsLeaveNoGarbageInAnyCache`,
 `TestARestartBringsBackNoVersionThatHadExpired`, `TestWipedBlocksStayAwayAndNoCrashListsOne`, `TestASnapshotKeepsNoVersionThatWasReplacedJustBeforeIt`, `TestAPurgeWaitsForWhatOnlyARemovedSnapshotHad`,
-`TestASweepSaysIfAnEarlierReleasesTrashKeepsGarbage`, `TestANodeClaimsASweepOnlyWhileNoGarbageIsLeftOrHasArrived`, `purge-leaves-an-expired-version-in-a-log-that-was-set-aside`, `purge-fails-for-ever-with-retention-forever` and `purge-succeeds-while-a-node-may-hold-an-expired-version`.
+`TestRepairMakesNoBlockLookNewer`, `TestASweepSaysIfAnEarlierReleasesTrashKeepsGarbage`, `TestANodeClaimsASweepOnlyWhileNoGarbageIsLeftOrHasArrived`, `purge-leaves-an-expired-version-in-a-log-that-was-set-aside`, `purge-fails-for-ever-with-retention-forever` and `purge-succeeds-while-a-node-may-hold-an-expired-version`.
 `TestThePastUnderRandomRules` showed that scratch directories needed the exact sweep too.

@@ -147,6 +147,10 @@ type repairBlock struct {
 	vacancies int            // how many of those to ask next: the owners, and then one for each node that refuses it
 }
 
+// ageRounding is more than a block's age loses on its way to another node. Asking for a block counts
+// as a use of that age, so each round of repair would otherwise make it newer, and keep it from a sweep.
+const ageRounding blockrpc.Age = 3
+
 // lastUse is the time of use to pass on. A node that is about to drop its copy
 // must allow for a use that it alone heard of, and forgot in a restart.
 func (s *Store) lastUse(b *repairBlock) time.Time {
@@ -230,6 +234,9 @@ func (s *Store) supply(v *membership, n *format.Node, share []*repairBlock) bool
 	names := make(blockrpc.Names, len(share))
 	for i, b := range share {
 		names[i] = blockrpc.Name{Hash: b.Hash, Age: blockrpc.AgeOf(s.lastUse(b))}
+		if !b.surplus { // this node keeps its own record of that use
+			names[i].Age += ageRounding
+		}
 	}
 	answer, err := s.haveAt(n, names)
 	if err != nil {

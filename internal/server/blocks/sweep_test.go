@@ -169,3 +169,23 @@ func testRepairDoesNotBringBackGarbage(t *testing.T) {
 	c.start(c.nodes[1])
 	c.settles(names)
 }
+
+// Ages travel in whole seconds, and a purge counts on a sweep's freeing what was last used before some time.
+func TestRepairMakesNoBlockLookNewer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	blocks, names := someBlocks(1, 1000)
+	for _, n := range c.nodes {
+		c.must(n.disk.Put([]pack.Block{{Hash: names[0], Data: blocks[0], Used: time.Now().Add(-time.Hour - time.Second/2)}}))
+	}
+	for _, n := range c.nodes {
+		n.repair()
+	}
+	for _, n := range c.nodes {
+		for b := range n.disk.All() {
+			if idle := time.Since(b.Used); idle < time.Hour+time.Second/4 {
+				t.Errorf("on node %d it has been idle for only %v", n.ID, idle)
+			}
+		}
+	}
+}
