@@ -34,6 +34,7 @@ const (
 	KindSeesProbe                          // format.Hash -> Presence: is the caller's probe in this node's object store?
 	KindEndpoint                           // -> format.Hash: of the endpoint of this node's object store
 	KindFetchExcerpt                       // ExcerptRequest -> format.Excerpt. One with no table is like the answer to Fetch
+	KindSameSums                           // Sums -> Presence: in which ranges does this node hold just those blocks, durably?
 )
 
 const (
@@ -123,7 +124,7 @@ type Names []Name
 
 func (n *Names) Code(c *codec.Coder) { codec.List(c, (*[]Name)(n), MaxBatch) }
 
-// Presence answers Names, in order.
+// Presence answers Names or Sums, in order.
 type Presence struct {
 	Members format.Hash // digest of the list of nodes that the answerer goes by
 	Held    []bool
@@ -133,6 +134,25 @@ func (h *Presence) Code(c *codec.Coder) {
 	h.Members.Code(c)
 	codec.Each(c, &h.Held, MaxBatch, (*codec.Coder).Bool)
 }
+
+// A Sum stands for the blocks that a node holds in one range of names.
+type Sum struct {
+	Range uint32
+	Sum   uint64
+}
+
+// SumSize is about that of one in a message.
+const SumSize = 12
+
+func (s *Sum) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Range)
+	codec.Uint(c, &s.Sum)
+}
+
+// Sums is a batch of sums.
+type Sums []Sum
+
+func (s *Sums) Code(c *codec.Coder) { codec.List(c, (*[]Sum)(s), MaxBatch) }
 
 // Sizes answers Names, in order, with 0 for a block that the node lacks.
 type Sizes []uint32

@@ -33,6 +33,14 @@ func NewPlacement(nodes []format.Node) *Placement {
 	return &Placement{nodes, assignCopysets(nodes)}
 }
 
+// Copyset returns a block's owners, in no particular order. The caller must not change it.
+func (p *Placement) Copyset(h format.Hash) []*format.Node { return p.copysets[groupOf(h)] }
+
+func groupOf(h format.Hash) uint64 {
+	group, _ := bits.Mul64(seedOf(h), groups)
+	return group
+}
+
 // Rank orders the nodes for one block. The first Replicas active ones own it, and the other active
 // ones stand in for them, in order. Draining nodes come last, and removed ones are left out.
 func (p *Placement) Rank(h format.Hash) []*format.Node {
@@ -41,7 +49,7 @@ func (p *Placement) Rank(h format.Hash) []*format.Node {
 		node  *format.Node
 	}
 	const ownerTier, activeTier = 2 << 62, 1 << 62
-	group, _ := bits.Mul64(seedOf(h), groups)
+	group := groupOf(h)
 	scores := make([]scored, 0, 64)
 	for i := range p.nodes {
 		switch n := &p.nodes[i]; {

@@ -232,6 +232,8 @@ func (s *Store) Refilled() bool {
 
 // refills are the other nodes' requests. The latest of each node counts.
 type refills struct {
+	count atomic.Uint64 // of all that have been made
+
 	mu        sync.Mutex
 	requested refillRequests
 	fulfilled refillRequests
@@ -244,6 +246,7 @@ func (s *Store) answerRefill(request blockrpc.Refill) blockrpc.Refilled {
 	defer r.mu.Unlock()
 	if r.requested[request.Node] != request {
 		r.requested[request.Node] = request
+		r.count.Add(1)
 		s.wantRepair()
 		s.endRest()
 	}

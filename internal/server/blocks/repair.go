@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -15,6 +16,7 @@ import (
 const (
 	backgroundBytesPerSecond = 64 << 20
 	lookCost                 = 1 << 10 // for asking about a block, which makes 65,000 a second
+	listCost                 = 16      // for passing over one that needs no question
 	readCost                 = 4 << 10 // for reading one, on top of its size
 	repairBatch              = 1024
 )
@@ -54,10 +56,13 @@ func (s *Store) repairLoop() {
 	if s.remote != nil {
 		round = s.offload
 	}
+	s.every(s.timing.review, func() {
+		s.review.isDue.Store(true)
+		s.wantRepair()
+	})
 	for rest := s.timing.repairGap; s.rest(rest); {
 		select {
 		case <-s.repairWanted:
-		case <-time.After(s.timing.review):
 		case <-s.ctx.Done():
 			return
 		}
@@ -70,6 +75,12 @@ func (s *Store) repairLoop() {
 	}
 }
 
+// A review is a round that asks about every block, whatever the sums say. It is slow, so it gives way to a node that asks to be refilled.
+type review struct {
+	isDue        atomic.Bool
+	requestsSeen uint64 // how many there had been when the last round began. Store.walking guards it
+}
+
 // repair goes once over this node's blocks. It sends each to those of its
 // owners that lack it, and drops those that belong elsewhere and are there.
 // It reports whether all is then as it should be.
@@ -80,16 +91,36 @@ func (s *Store) repair() bool {
 	if v.active == 0 {
 		return false
 	}
+	requestsSeen := s.refills.count.Load()
+	isReview := s.review.isDue.Load() && requestsSeen == s.review.requestsSeen
+	s.review.requestsSeen = requestsSeen
 	requests := s.refills.open(v)
+	found := make(findings, pack.Ranges)
+	if !isReview {
+		s.compare(v, requests, found)
+	}
+
 	unsettled, dropped := 0, s.counts.handedOffBytes.Load()
+	listed := 0
+	needsQuestion := func(h format.Hash) bool {
+		if listed++; listed%repairBatch == 0 {
+			s.pace(s.ctx, repairBatch*listCost)
+		}
+		f := found[pack.RangeOf(h)]
+		if f == agreedExcept && s.disk.Has(h) {
+			unsettled++
+		}
+		return f == unknown
+	}
 	cutShort := false
 	skipped := s.disk.Skipped()
 	batch := make([]pack.Info, 0, repairBatch)
-	for info := range s.disk.All() {
+	for info := range s.disk.Some(needsQuestion) {
 		if batch = append(batch, info); len(batch) < repairBatch {
 			continue
 		}
-		if s.pace(s.ctx, len(batch)*lookCost) != nil || s.members.Load() != v {
+		givesWay := isReview && s.refills.count.Load() != requestsSeen
+		if givesWay || s.pace(s.ctx, len(batch)*lookCost) != nil || s.members.Load() != v {
 			return false
 		}
 		unsettled += s.repairBlocks(v, batch, requests)
@@ -117,6 +148,11 @@ func (s *Store) repair() bool {
 	}
 	s.counts.unsettled.Store(int64(unsettled))
 	s.counts.rounds.Add(1)
+	if isReview {
+		s.review.isDue.Store(false)
+	} else if s.review.isDue.Load() {
+		s.wantRepair()
+	}
 	if s.counts.handedOffBytes.Load() != dropped {
 		s.compactHandedOff()
 	}
@@ -178,6 +214,7 @@ func (s *Store) repairBlocks(v *membership, batch []pack.Info, requests refillRe
 		}
 		return dead
 	}
+	s.counts.asked.Add(int64(len(batch)))
 	inDoubt := s.MembersInDoubt != nil && s.MembersInDoubt()
 	stocks := make([]repairBlock, len(batch))
 	for i, info := range batch {

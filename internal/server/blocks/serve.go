@@ -57,7 +57,7 @@ var (
 // when a block was used.
 var nodesOnly = []wire.Kind{
 	blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore, blockrpc.KindSeesProbe,
-	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes, blockrpc.KindEndpoint,
+	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes, blockrpc.KindEndpoint, blockrpc.KindSameSums,
 }
 
 func (s *Store) fromNode(conn *wire.Conn) bool {
@@ -150,6 +150,12 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 			return nil, err
 		}
 		return new(s.answerRefill(refill)), nil
+	case blockrpc.KindSameSums:
+		var sums blockrpc.Sums
+		if err := codec.Decode(request, &sums); err != nil {
+			return nil, err
+		}
+		return s.sameSums(sums), nil
 	case blockrpc.KindStore:
 		return new(s.storeName()), nil
 	case blockrpc.KindEndpoint:

@@ -21,6 +21,7 @@ type Stats struct {
 
 	RepairRounds int64
 	Unsettled    int64 // blocks that the last round could not bring to all their owners
+	Asked        int64 // blocks that repair has asked their owners about
 	Copied       int64 // copies sent to owners that lacked them
 	HandedOff    int64 // surplus copies dropped
 	Scrubbed     int64
@@ -29,7 +30,7 @@ type Stats struct {
 }
 
 type counts struct {
-	rounds, unsettled, copied, handedOff, handedOffBytes, scrubbed, damagedObjects, swept atomic.Int64
+	rounds, unsettled, asked, copied, handedOff, handedOffBytes, scrubbed, damagedObjects, swept atomic.Int64
 }
 
 // Stats returns the store's figures.
@@ -45,7 +46,7 @@ func (s *Store) Stats() Stats {
 		LastWithS3:   s.lastWithS3(),
 		Unversioned:  s.remote != nil && s.remote.unversioned.Load(),
 		Refilling:    s.isRefilling(),
-		RepairRounds: c.rounds.Load(), Unsettled: c.unsettled.Load(), Copied: c.copied.Load(),
+		RepairRounds: c.rounds.Load(), Unsettled: c.unsettled.Load(), Asked: c.asked.Load(), Copied: c.copied.Load(),
 		HandedOff: c.handedOff.Load(), Scrubbed: c.scrubbed.Load(), Damaged: s.disk.Damaged() + c.damagedObjects.Load(), Swept: c.swept.Load(),
 	}
 }

@@ -93,6 +93,7 @@ type Store struct {
 	pool        *blockrpc.Pool
 	members     atomic.Pointer[membership]
 	purged      atomic.Pointer[func(format.Hash) bool]
+	review      review
 	settled     atomic.Pointer[membership] // that of the last round of repair that left nothing to do
 	reserve     atomic.Pointer[uint64]     // what is left of it while the cluster is full, or nil
 	intake      *semaphore.Weighted        // bytes of clients' uploads in progress

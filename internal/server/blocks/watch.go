@@ -19,7 +19,7 @@ type timing struct {
 	dead      time.Duration // of silence, before a node's blocks are copied elsewhere
 	repairGap time.Duration // at least, between rounds of repair
 	scrub     time.Duration // between readings of the whole disk
-	review    time.Duration // between rounds of repair that nothing called for
+	review    time.Duration // between rounds of repair that ask about every block
 	behind    time.Duration // of waiting for the object store, before saves go there directly
 	markError time.Duration // see bucket.MarkError
 }

@@ -23,7 +23,10 @@ type Info struct {
 
 // All lists the blocks, newest pack first. It misses none that is there from
 // start to end, unless Compact runs meanwhile or a pack cannot be read: see Skipped.
-func (s *Store) All() iter.Seq[Info] {
+func (s *Store) All() iter.Seq[Info] { return s.Some(func(format.Hash) bool { return true }) }
+
+// Some is All for the names that are wanted. It also asks about some that are no longer here.
+func (s *Store) Some(isWanted func(format.Hash) bool) iter.Seq[Info] {
 	return func(yield func(Info) bool) {
 		for _, f := range s.allFiles() {
 			rows, err := s.rows(f)
@@ -31,6 +34,9 @@ func (s *Store) All() iter.Seq[Info] {
 				s.skipped.Add(1)
 			}
 			for _, r := range rows {
+				if !isWanted(r.hash) {
+					continue
+				}
 				e := s.index.get(r.hash)
 				if e.at == (place{f.number, r.offset}) && !yield(Info{r.hash, int(r.size), s.time(e.used)}) {
 					return

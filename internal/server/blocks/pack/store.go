@@ -64,6 +64,7 @@ type Store struct {
 	lock   io.Closer
 	opened time.Time
 	index  *index
+	sums   *sums
 
 	count, damaged, setbacks, skipped atomic.Int64
 	unreadable                        sync.Map // the places whose last read met an error of the disk
@@ -82,7 +83,7 @@ type Store struct {
 // Open opens or creates the store in dir. Damaged records are left out, but a pack
 // that the disk does not give is an error, or its blocks would pass for absent.
 func Open(fs vfs.FS, dir string) (*Store, error) {
-	s := &Store{fs: fs, dir: dir, opened: time.Now(), index: newIndex(), files: map[uint32]*file{}}
+	s := &Store{fs: fs, dir: dir, opened: time.Now(), index: newIndex(), sums: new(sums), files: map[uint32]*file{}}
 	err := fs.MkdirAll(dir, 0o700)
 	if err == nil {
 		err = s.syncDir(fs.PathDir(dir))
@@ -233,15 +234,17 @@ func (s *Store) syncDir(dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-// update is index.update, keeping count.
+// update is index.update, keeping the count and the sums.
 func (s *Store) update(h format.Hash, change func(*place, *tick)) entry {
 	return s.index.update(h, func(at *place, used *tick) {
 		had := at.pack != 0
 		change(at, used)
 		if has := at.pack != 0; has && !had {
 			s.count.Add(1)
+			s.sums.add(h, 1)
 		} else if had && !has {
 			s.count.Add(-1)
+			s.sums.add(h, -1)
 		}
 	})
 }
