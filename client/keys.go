@@ -360,7 +360,7 @@ func (c *Client) withFreshPolicy(ctx context.Context, try func(*state.Policy) er
 }
 
 func (c *Client) freshPolicy(ctx context.Context) (*state.Policy, error) {
-	reading, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
+	reading, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Ping}}})
 	if err != nil {
 		return nil, err
 	}

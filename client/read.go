@@ -153,7 +153,7 @@ func (a *answer) stat(path string, err error) (Info, error) {
 }
 
 func (v *View) Lookup(ctx context.Context, path string) (info Info, trees [][32]byte, epoch uint64, err error) {
-	a, err := v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{})
+	a, err := v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Late: true})
 	return a.lookup(path, err)
 }
 

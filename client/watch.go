@@ -41,7 +41,7 @@ type Watcher struct {
 
 // Watch starts to watch a path, which need not exist yet.
 func (c *Client) Watch(ctx context.Context, path string) (*Watcher, error) {
-	now, err := c.fresh().query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{})
+	now, err := c.fresh().query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Late: true})
 	if err != nil {
 		return nil, fail("watch", path, err)
 	}

@@ -27,7 +27,7 @@ func (se *session) attendIfNamed() {
 				return
 			}
 			if isQuiet {
-				se.reader.sendAndAwaitRead(se.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}) // if it fails, the next may not
+				se.reader.sendAndAwaitRead(se.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Ping}}}) // if it fails, the next may not
 			}
 		}
 	})

@@ -146,7 +146,7 @@ func (pl *pipeline) confirmThenPush() {
 
 // confirmKeys brings the policy up to date.
 func (pl *pipeline) confirmKeys() error {
-	_, err := pl.reader.sendAndAwaitRead(pl.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}, forKeys: true})
+	_, err := pl.reader.sendAndAwaitRead(pl.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Ping}}, forKeys: true})
 	return err
 }
 

@@ -179,8 +179,8 @@ func TestAStateThatWasOnlyReplayedIsShownOnlyWithAReceipt(t *testing.T) {
 			s.answer()
 			at := s.Size()
 			s.serve(func() { fx.Must(0, look(s.ctx, s.bob, at)) })
-			if left := s.afterPowerCut(); left.Base() < at {
-				t.Errorf("the state at %d was shown, and the receipt on disk has the base %d", at, left.Base())
+			if left := s.afterPowerCut(); left.Shown() < at {
+				t.Errorf("the state at %d was shown, and the receipt on disk has the base %d", at, left.Shown())
 			}
 		})
 	}

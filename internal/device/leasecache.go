@@ -104,7 +104,7 @@ func (ls *leaser) answerFromCache(h *Hold, q *format.Query) *ReadResult {
 		return nil
 	}
 	h.hits++
-	return &ReadResult{Size: ls.verifier.Base(), Policy: ls.verifier.Policy, Found: []state.Answer{found}, Lease: h}
+	return &ReadResult{Size: ls.verifier.Shown(), Policy: ls.verifier.Policy, Found: []state.Answer{found}, Lease: h}
 }
 
 // queriesAhead lists a directory that has had its first miss, and perhaps its siblings.
@@ -309,5 +309,5 @@ func (ls *leaser) cachedDir(h *Hold, path format.Path) *ReadResult {
 	if entry.Kind != format.Dir || ls.gate.markFinished() != nil {
 		return nil
 	}
-	return &ReadResult{Size: ls.verifier.Base(), Policy: ls.verifier.Policy, Found: []state.Answer{{Entry: entry}}, Lease: h}
+	return &ReadResult{Size: ls.verifier.Shown(), Policy: ls.verifier.Policy, Found: []state.Answer{{Entry: entry}}, Lease: h}
 }

@@ -29,7 +29,7 @@ const (
 func (d *core) ReviewPolicy(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(SealFirst(ctx, false), askForNodesLimit)
 	defer cancel()
-	_, err := d.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
+	_, err := d.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Ping}}})
 	if errors.Is(err, ErrNotEnrolled) {
 		return err
 	}

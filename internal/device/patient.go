@@ -70,6 +70,6 @@ func (pl *pipeline) probeFor(ctx context.Context, p *PendingUpdate) error {
 	if answering {
 		return nil
 	}
-	_, err := pl.reader.sendAndAwaitRead(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}, forKeys: true})
+	_, err := pl.reader.sendAndAwaitRead(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Ping}}, forKeys: true})
 	return err
 }

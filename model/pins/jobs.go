@@ -26,7 +26,7 @@ func (c *config) maySucceed(s *state, x *device, tally *epoch) bool {
 	case !c.has(jobsWait):
 		return isSealed(s, x)
 	case !c.has(signsReceipt):
-		return c.countersigned(tally) >= max(s.epoch(x.ram.receipt).base, 1)
+		return c.countersigned(tally) >= max(x.ram.receipt.size(), 2)-1
 	}
 	return c.countersigned(tally) >= x.ram.receipt.size()
 }

@@ -52,6 +52,7 @@ const (
 	DomainPinChanges
 	DomainSegment
 	DomainSegmentTable
+	DomainEpoch
 )
 
 // A Hash is a SHA-256 digest.

@@ -80,8 +80,8 @@ func fold(peaks []Hash, root Hash) Hash {
 // Append adds one epoch.
 func (f *Frontier) Append(h *Header) { f.push(0, h.Leaf()) }
 
-// AppendSummary is Append for a header that is known by its summary.
-func (f *Frontier) AppendSummary(s Summary) { f.push(0, s.Leaf()) }
+// AppendLeaf is Append for a header that is known by its leaf hash.
+func (f *Frontier) AppendLeaf(leaf Hash) { f.push(0, leaf) }
 
 func (f *Frontier) push(level int, h Hash) {
 	for carry := f.Size >> level; carry&1 == 1; carry >>= 1 {

@@ -27,6 +27,7 @@ const (
 	TokenKeys                   // those that User's Token has been given since it was made
 	Usages                      // the counters of Quotas
 	Subtree                     // the entries on the way to Path, and up to Limit below it, but not those in Known directories
+	Ping                        // nothing: the read is made for its receipt, which brings the policy
 	queryKinds
 )
 

@@ -130,8 +130,12 @@ func TestAReleaseHasTheHashOfItsReadAndOfNothingElse(t *testing.T) {
 func TestAHeaderSaysItsOwnForm(t *testing.T) {
 	old := Header{Number: 5, Tickets: Hash{1}}
 	pinning := Header{Number: 5, Tickets: Hash{1}, Pinning: true, Lag: 2, Seen: Hash{2}}
-	if *resent(t, &old) != old || *resent(t, &pinning) != pinning || old.Base() != 6 || pinning.Base() != 4 {
+	if *resent(t, &old) != old || *resent(t, &pinning) != pinning {
 		t.Error("a header has changed")
+	}
+	listing := Header{Number: 5, Pinning: true, Listing: true, Touches: TouchesAll}
+	if *resent(t, &listing) != listing {
+		t.Error("a header with a list has changed")
 	}
 	pinning.Lag = 6
 	if codec.Decode(codec.Encode(&pinning), new(Header)) == nil {

@@ -21,7 +21,8 @@ type editor struct {
 	singleChange bool         // the update has no other change
 
 	records draftRegistry
-	linked  []format.Path // each name at which it rewrote a file that has or had several
+	linked  []format.Path  // each name at which it rewrote a file that has or had several
+	touched []format.Touch // each path at which it has changed the tree
 	account account
 	// following is set by ApplyWithin, which has only that directory, and no registry.
 	following *format.Path
@@ -390,11 +391,17 @@ func (ed *editor) put(path format.Path, e *format.Entry, old *merkle.Node, newNa
 // place makes a placement at a path.
 func (ed *editor) place(path format.Path, p placement) {
 	ed.noteReplacement(path, p)
-	ed.root, _ = ed.set(ed.root, path, p)
+	ed.store(path, p)
 	if len(path) == 1 && p.subdirs != 0 {
 		count := counter(add(ed.records.rootSubdirs(ed.walk), p.subdirs))
 		ed.records.set(ed.walk, rootSubdirsTag, &count)
 	}
+}
+
+// store changes the tree at a path. Whatever else an update changes in it is in the directories on the way to such a path.
+func (ed *editor) store(path format.Path, p placement) {
+	ed.touched = append(ed.touched, format.TouchOf(path))
+	ed.root, _ = ed.set(ed.root, path, p)
 }
 
 // A placement is a leaf, or nil for none, on its way into a directory.

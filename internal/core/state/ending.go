@@ -24,11 +24,12 @@ func (e *EpochBuilder) Release(r *format.Release) error {
 // An Ending is what nodes decide of an epoch.
 type Ending struct {
 	Tickets format.Hash
-	// Base counts for no less than the last one, and no more than the epoch's size. An epoch with an
-	// amendment is its own base, so that a ticket and its base have one policy.
-	Base  uint64
-	Adds  bool     // pins the head just before the epoch
-	Drops []uint64 // the sizes of the pins that end
+	Adds    bool     // pins the head just before the epoch
+	Drops   []uint64 // the sizes of the pins that end
+
+	// Base, unless 0, ends the epoch as releases from before touch lists did, with a Lag. It counts
+	// for no less than the last one, and no more than the epoch's size.
+	Base uint64
 }
 
 // End returns the epoch's header and its list of counted structures. After it,
@@ -43,9 +44,10 @@ func (e *EpochBuilder) End(ending Ending) (format.Header, format.MerkleList) {
 	h.Roster = format.RosterOf(e.Policy.Devices[listed:]).HashAfter(h.Roster)
 	h.Vector = e.Vector.Hash()
 
-	h.Lag = min(h.Lag+1, h.Size()-min(ending.Base, h.Size()))
-	if len(e.Amendments) > 0 {
-		h.Lag = 0
+	h.Listing = ending.Base == 0
+	h.Touches, h.Lag = e.touchList(), 0
+	if !h.Listing {
+		h.Touches, h.Lag = "", e.lag(ending.Base)
 	}
 	if ending.Adds {
 		e.Tally.Pins = e.Tally.Pins.With(e.history())
@@ -59,6 +61,21 @@ func (e *EpochBuilder) End(ending Ending) (format.Header, format.MerkleList) {
 	return h, list
 }
 
+func (e *EpochBuilder) touchList() format.TouchList {
+	if len(e.Amendments) > 0 {
+		return format.TouchesAll
+	}
+	return format.NewTouchList(e.touched)
+}
+
+// lag returns that of an epoch with no list.
+func (e *EpochBuilder) lag(base uint64) uint64 {
+	if len(e.Amendments) > 0 {
+		return 0
+	}
+	return min(e.header.Lag+1, e.header.Size()-min(base, e.header.Size()))
+}
+
 // EndAs ends an epoch as the one with header h is said to have ended. If that is true, it returns the same header.
 func (e *EpochBuilder) EndAs(h *format.Header, c *format.PinChanges) (format.Header, format.MerkleList) {
 	if !h.Pinning && !e.header.Pinning {
@@ -67,7 +84,11 @@ func (e *EpochBuilder) EndAs(h *format.Header, c *format.PinChanges) (format.Hea
 	for i := range c.Releases {
 		e.Release(&c.Releases[i]) // one that has no place is left out, so the headers differ
 	}
-	return e.End(Ending{h.Tickets, h.Base(), c.Adds, c.Drops})
+	ending := Ending{Tickets: h.Tickets, Adds: c.Adds, Drops: c.Drops}
+	if !h.Listing {
+		ending.Base = h.Size() - h.Lag
+	}
+	return e.End(ending)
 }
 
 // endBeforePins ends an epoch as earlier releases did.

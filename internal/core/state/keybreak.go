@@ -107,6 +107,6 @@ func (ed *editor) reencrypt(c *format.Change) format.Status {
 	if leaf.IsDir() {
 		next = merkle.Dir(leaf.Tag(), value, leaf.Children())
 	}
-	ed.root, _ = ed.set(ed.root, c.Path, placement{tag: leaf.Tag(), leaf: next}) // no quota's usage changes
+	ed.store(c.Path, placement{tag: leaf.Tag(), leaf: next}) // no quota's usage changes
 	return format.OK
 }

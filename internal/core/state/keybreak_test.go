@@ -46,7 +46,9 @@ func TestOnlyAnUnfinishedBreakLetsEntriesBeEncryptedAgain(t *testing.T) {
 	want.Name, want.Xattrs = again.Name, again.Attr.Xattrs
 	gone := again
 	gone.Path = fx.Path("/d/gone/f")
-	w.expect(format.OK, w.update(0, gone, again))
+	if result := w.listedEpoch(w.update(0, gone, again))[0]; result.Status != format.OK {
+		t.Fatal(result)
+	}
 	if got := entry(); !reflect.DeepEqual(got, want) {
 		t.Errorf("the entry is %+v, want %+v", got, want)
 	}

@@ -30,7 +30,7 @@ type Answer struct {
 	Status         format.Status
 	Entry          format.Entry  // the root has none, and shows as an empty Dir entry
 	Tree           format.Hash   // of a directory's children
-	AncestorHashes []format.Hash // the same for the root and each ancestor that was reached
+	AncestorHashes []format.Hash // of the root and each ancestor that was reached; only a late read has fresh ones
 
 	Children []DirEntry
 	More     bool // children, links or tokens follow those given
@@ -62,6 +62,9 @@ func (s *State) Visit(w *merkle.Walk, q *format.Query) Answer { return s.query(w
 
 func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 	f := Answer{Entry: format.Entry{Kind: format.Dir}}
+	if q.Kind == format.Ping {
+		return f
+	}
 	rule := s.Policy.Rule(q.Path)
 	if rule.Chain > 0 {
 		f.Tip, f.Reservation = s.link(w, rule.ID, 0), s.Reservation(w, rule.ID)
@@ -128,9 +131,16 @@ func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 
 // NeedsLateState reports whether a read must be answered from a state that holds its ticket. That is so in a
 // protected directory, where a writer's view has to hold the ticket of every read that missed his link.
+// It is also so for whatever reads the registry, or another path than its own, since touch lists say nothing of those.
 func (p *Policy) NeedsLateState(queries []format.Query) bool {
 	for i := range queries {
-		if p.Rule(queries[i].Path).Chain > 0 {
+		switch queries[i].Kind {
+		case format.Ping:
+		case format.Stat, format.List, format.Subtree:
+			if p.Rule(queries[i].Path).Chain > 0 {
+				return true
+			}
+		default:
 			return true
 		}
 	}

@@ -306,6 +306,8 @@ func (p *Policy) TokenAdmits(t *format.TokenGrant, q *format.Query) bool {
 		// A removed rule counts, since the job may not have heard of that yet.
 		isProtected := func(r format.Rule) bool { return r.Chain > 0 && slices.Equal(r.Path, q.Path) }
 		return p.tokenReaches(t, q.Path) || slices.ContainsFunc(p.Rules, isProtected)
+	case format.Ping:
+		return true
 	case format.Usages:
 		return p.tokenReaches(t, q.Path)
 	case format.TokenKeys:

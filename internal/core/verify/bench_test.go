@@ -48,7 +48,7 @@ func (w *peak) sign(by format.DeviceID, changes ...format.Change) *verify.Op {
 // savesPerEpoch is about what the peak has.
 const savesPerEpoch = 7
 
-// epochs makes some as at a multiple of the peak, each with a base two epochs back.
+// epochs makes some as at a multiple of the peak.
 func (w *peak) epochs(n, multiple int) {
 	for range n {
 		var saves []*verify.Op
@@ -56,7 +56,6 @@ func (w *peak) epochs(n, multiple int) {
 		for i := range savesPerEpoch * multiple {
 			saves = append(saves, w.sign(format.DeviceID(first+500/multiple*i), fx.Write(w.path(), 2)))
 		}
-		w.Base = w.Size() - 1
 		w.OrderOps(saves...)
 	}
 }
@@ -95,21 +94,20 @@ func (w *peak) timeReplies(b *testing.B, async verify.Async, next func(*verify.C
 	b.ReportMetric(float64(bytes/len(replies)), "B/reply")
 }
 
-// BenchmarkLoneRead is a device that reads once in 15 epochs, so each reply brings a new base.
+// BenchmarkLoneRead is a device that reads once in 15 epochs, so each reply brings a new state.
 func BenchmarkLoneRead(b *testing.B) {
 	w := newPeak(b)
 	w.timeReplies(b, nil, func(c *verify.Client) (*proof.Reply, *verify.Op) {
 		w.epochs(14, 1)
 		read := &c.ReadSigner([16]byte{}, []format.Query{stat(w.path())})()[0]
-		base := w.OrderOps(read).Header.Base()
-		return w.Answer(c, w.Vouched(base, w.Vouch(1, base), w.Vouch(2, base)), 0, map[uint64]*verify.Op{0: read}), read
+		vouched := w.OrderOps(read).Header.Number
+		return w.Answer(c, w.Vouched(vouched, w.Vouch(1, vouched), w.Vouch(2, vouched)), 0, map[uint64]*verify.Op{0: read}), read
 	})
 }
 
-// BenchmarkReadAtAnOldBase is a device whose colleagues only read, so the base stays where it is.
-func BenchmarkReadAtAnOldBase(b *testing.B) {
+// BenchmarkReadAtAKeptState is a device whose colleagues only read.
+func BenchmarkReadAtAKeptState(b *testing.B) {
 	w := newPeak(b)
-	w.Base = w.Size()
 	w.timeReplies(b, nil, func(c *verify.Client) (*proof.Reply, *verify.Op) {
 		for range 9 {
 			w.Order(nil)

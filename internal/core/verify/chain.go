@@ -98,7 +98,7 @@ func allLinks(q *format.Query, f *state.Answer) bool {
 func (k *check) followChains(op *Op, read *ReadResult) error {
 	queries, found := op.queries(), read.Answers
 	counted := k.VectorCheckpoint.Vector
-	if k.VectorCheckpoint.Size() > k.Base() {
+	if k.VectorCheckpoint.Size() > k.Shown() {
 		counted = op.vector // the state holds the read's ticket, so it is newer than this
 	}
 	// Backwards, for the query that brings the links comes last.
@@ -110,7 +110,7 @@ func (k *check) followChains(op *Op, read *ReadResult) error {
 		if rule.Chain == 0 {
 			continue
 		}
-		if !signedRoot(k.Policy, rule, k.Base(), &found[i]) {
+		if !signedRoot(k.Policy, rule, k.Shown(), &found[i]) {
 			return k.falseState("a protected directory holds what none of its writers signed")
 		}
 		if !allLinks(&queries[i], &found[i]) {
@@ -176,7 +176,7 @@ func (k *check) followChain(rule *format.Rule, f *state.Answer, began uint64, wa
 		if l.View.Size < known.MinViewSize {
 			return false, k.falseState(hiddenAndShown)
 		}
-		if max(l.Epoch, l.View.Size) >= k.Base() {
+		if max(l.Epoch, l.View.Size) >= k.Shown() {
 			return false, k.falseState("an update to a protected directory is dated in the future")
 		}
 		if known.MinViewSize > 0 {
@@ -191,7 +191,7 @@ func (k *check) followChain(rule *format.Rule, f *state.Answer, began uint64, wa
 	if tip != known.Tip {
 		return false, k.falseState("a protected directory was rolled back or rewritten")
 	}
-	if f.Reservation.Open(k.Base()) && f.Reservation.Epoch < began-1 {
+	if f.Reservation.Open(k.Shown()) && f.Reservation.Epoch < began-1 {
 		return !waits, nil
 	}
 	known.MinViewSize = max(known.MinViewSize, began)

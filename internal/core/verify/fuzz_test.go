@@ -12,7 +12,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/skip"
-	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // A trial is a client that awaits answers, and a good reply to it.
@@ -31,10 +30,8 @@ func trials(t testing.TB) (scene, []trial) {
 	restored := *b
 	restored.SignCounted(format.Structure{Op: format.OpSeal, Nonce: [16]byte{1}})
 	reads := []*verify.Op{ask(b, stat("d/f"), stat("absent")), ask(b, stat("keys/f")), ask(b, format.Query{Kind: format.List, Path: fx.Path("d"), Limit: 9})}
-	s.Base = b.Size()
 	s.OrderOps(append(reads, b.SignCounted(fx.Update(b.Policy, fx.Write("d/g", 2))), b.SignCounted(fx.Update(b.Policy, fx.Do(format.Remove, "d"))))...)
-	list := []trial{{*b, numbered(reads), codec.Encode(s.atBase(b, reads...))}}
-	s.Base = epoch.OwnBase
+	list := []trial{{*b, numbered(reads), codec.Encode(s.atOwnHead(b, reads...))}}
 	s.amend(v.alice, format.Edits{})
 	v.write()
 	s.Ticket(reads[0])

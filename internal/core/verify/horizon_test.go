@@ -133,7 +133,7 @@ func TestActiveDeviceSkipsNothing(t *testing.T) {
 // Servers may have dropped the header of a receipt from long ago.
 func TestExpiredQuickHead(t *testing.T) {
 	s, _, b := laggingScene(t)
-	s.readAtBase(b, stat("d/f"))
+	s.readAtOwnHead(b, stat("d/f"))
 	s.Order(nil)
 	jump := s.jump(b)
 	if s.accept(b, jump); len(jump.Steps)+len(jump.Headers)+len(jump.OldHeaders) != 1 {

@@ -145,7 +145,7 @@ func (c *Client) wholeNote(fs format.Hash) *Note {
 	hasWindow := c.Window.End() >= c.Size() // a job has none before its first reply
 	if n.Head.Header.Pinning && hasWindow {
 		n.Receipt = c.Receipt
-		n.Window = &Window{Before: c.Window.Before, Header: c.Window.Header, Tally: c.Window.Tally, Summaries: c.Window.Summaries}
+		n.Window = &Window{Before: c.Window.Before, Header: c.Window.Header, Tally: c.Window.Tally, Leaves: c.Window.Leaves}
 		if n.Head.Generation > 0 {
 			n.Roster = format.RosterOf(c.Policy.Devices)
 		}

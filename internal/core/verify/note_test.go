@@ -145,7 +145,7 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 		"a made-up pin":       {verify.ErrBadNote, func(n *verify.Note) { n.Window.Tally.Pins = n.Window.Tally.Pins.With(s.History.Head(1)) }},
 		"a made-up seen size": {verify.ErrBadNote, func(n *verify.Note) { n.Window.Tally.Seen = format.Seen{} }},
 		"a made-up window":    {verify.ErrBadNote, func(n *verify.Note) { n.Window.Header.Files[0]++ }},
-		"a made-up summary":   {verify.ErrBadNote, func(n *verify.Note) { n.Window.Summaries = []format.Summary{{}} }},
+		"a made-up summary":   {verify.ErrBadNote, func(n *verify.Note) { n.Window.Leaves = []format.Hash{{}} }},
 		"another's receipt":   {verify.ErrBadNote, func(n *verify.Note) { n.Receipt.Device = bob }},
 		"a made-up roster":    {verify.ErrBadNote, func(n *verify.Note) { n.Roster = format.Roster{{}} }},
 		"an unknown node": {verify.ErrUnknownNode, func(n *verify.Note) {

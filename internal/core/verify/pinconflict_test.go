@@ -99,10 +99,10 @@ func TestReplayHoldsAHeaderToTheRulesOfPins(t *testing.T) {
 	s.read(b, stat(""))
 	s.release(a)
 	for name, edit := range map[string]func(*format.Header){
-		"a base that falls": func(h *format.Header) { h.Lag = 2 },
-		"other pins":        func(h *format.Header) { h.Pins[0]++ },
-		"other seen sizes":  func(h *format.Header) { h.Seen[0]++ },
-		"another roster":    func(h *format.Header) { h.Roster[0]++ },
+		"another list":     func(h *format.Header) { h.Touches = format.TouchesAll },
+		"other pins":       func(h *format.Header) { h.Pins[0]++ },
+		"other seen sizes": func(h *format.Header) { h.Seen[0]++ },
+		"another roster":   func(h *format.Header) { h.Roster[0]++ },
 	} {
 		r := s.replay(b)
 		edit(&r.Epochs[0].Header)
@@ -116,7 +116,7 @@ func TestReplayHoldsAHeaderToTheRulesOfPins(t *testing.T) {
 		"a pin left out":     func(r *proof.Reply) { r.Epochs[0].Pins.Adds = false },
 		"a release left out": func(r *proof.Reply) { r.Epochs[0].Pins.Releases = nil },
 	})
-	s.reject(b, forge(b, s.state(1), nil, func(h *format.Header) { h.Pinning, h.Vector = false, format.Vector{}.FlatHash() }))
+	s.reject(b, forge(b, s.state(1), nil, func(h *format.Header) { h.Pinning, h.Listing, h.Vector = false, false, format.Vector{}.FlatHash() }))
 }
 
 func TestAnEpochOfTheOldFormAfterPinsIsFalse(t *testing.T) {

@@ -11,16 +11,16 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
-// atBase is the reply that answers reads without moving the accepted head.
-func (s scene) atBase(c *verify.Client, reads ...*verify.Op) *proof.Reply {
+// atOwnHead is the reply that answers reads without moving the accepted head.
+func (s scene) atOwnHead(c *verify.Client, reads ...*verify.Op) *proof.Reply {
 	return sent(s.Answer(c, nil, 0, numbered(reads)))
 }
 
-func (s scene) readAtBase(c *verify.Client, queries ...format.Query) verify.Accepted {
+func (s scene) readAtOwnHead(c *verify.Client, queries ...format.Query) verify.Accepted {
 	s.t.Helper()
 	read := ask(c, queries...)
 	s.OrderOps(read)
-	accepted := s.accept(c, s.atBase(c, read))
+	accepted := s.accept(c, s.atOwnHead(c, read))
 	if len(accepted.Reads) != 1 {
 		s.t.Fatal("the read has no answer")
 	}
@@ -36,12 +36,11 @@ func (s scene) release(c *verify.Client) *verify.Op {
 	return op
 }
 
-// laggingScene has Bob at the base, where d/f and d/g have the size 1. Alice's save of d/g is ordered beyond it, and has not finished.
+// laggingScene has Bob at a head where d/f and d/g have the size 1. Alice's save of d/g is ordered beyond it, and has not finished.
 func laggingScene(t testing.TB) (s scene, a, b *verify.Client) {
 	s, a, b = newScene(t), team.Client(alice), team.Client(bob)
 	s.save(a, fx.Do(format.MakeDir, "d"), fx.Write("d/f", 1), fx.Write("d/g", 1))
 	s.sync(b)
-	s.Base = s.Size()
 	s.OrderOps(a.SignCounted(fx.Update(a.Policy, fx.Write("d/g", 2))))
 	return s, a, b
 }
@@ -50,7 +49,7 @@ func laggingScene(t testing.TB) (s scene, a, b *verify.Client) {
 func (s scene) madeUpReceipt(c *verify.Client, read *verify.Op, edit func(*format.Header)) *proof.Reply {
 	h := c.Head.Header
 	h.Number = c.Newest().Size()
-	h.Lag = h.Size() - c.Size()
+	h.Pinning, h.Listing, h.Touches = true, true, ""
 	h.Tickets = format.Ticket(c.Device, read.Hash)
 	edit(&h)
 	history := c.Newest().Frontier()
@@ -66,23 +65,26 @@ func (s scene) madeUpReceipt(c *verify.Client, read *verify.Op, edit func(*forma
 
 func asItIs(*format.Header) {}
 
-func TestAReadIsAnsweredAtItsReceiptsBase(t *testing.T) {
+func TestAReadIsAnsweredFromAnAcceptedStateThatNoListHasTouched(t *testing.T) {
 	s, _, b := laggingScene(t)
-	first, second := ask(b, stat("d/g")), ask(b, stat("d/absent"))
+	first, second := ask(b, stat("d/f")), ask(b, stat("d/absent"))
 	s.OrderOps(first)
 	s.OrderOps(second)
-	got := s.rejectAll(b, s.atBase(b, first, second), spoilers{
-		"no receipt":            func(r *proof.Reply) { r.Receipt, r.Summaries = nil, nil },
-		"an unsigned receipt":   func(r *proof.Reply) { r.Receipt.Signature[0]++ },
-		"a receipt elsewhere":   func(r *proof.Reply) { r.Receipt.Ticket.Siblings = make([]format.Hash, 1) },
-		"a ticket elsewhere":    func(r *proof.Reply) { r.Reads[0].Ticket.Siblings = make([]format.Hash, 1) },
-		"another read's ticket": func(r *proof.Reply) { r.Reads[0].Epoch = r.Receipt.Epoch },
-		"a summary left out":    func(r *proof.Reply) { r.Summaries = r.Summaries[1:] },
-		"a summary too many":    func(r *proof.Reply) { r.Summaries = append(r.Summaries, format.Summary{}) },
-		"a false summary":       func(r *proof.Reply) { r.Summaries[0].Digest[0]++ },
-		"a false header":        func(r *proof.Reply) { r.Headers[0].Files[0]++ },
-		"a false tally":         func(r *proof.Reply) { r.Tally = new(format.TallyDelta) },
-		"the newest state":      func(r *proof.Reply) { r.Witness = fx.Must(s.Archive().OldState(5, 5, first.Queries)).Witness },
+	got := s.rejectAll(b, s.atOwnHead(b, first, second), spoilers{
+		"no receipt":             func(r *proof.Reply) { r.Receipt, r.Summaries = nil, nil },
+		"an unsigned receipt":    func(r *proof.Reply) { r.Receipt.Signature[0]++ },
+		"a receipt elsewhere":    func(r *proof.Reply) { r.Receipt.Ticket.Siblings = make([]format.Hash, 1) },
+		"a ticket elsewhere":     func(r *proof.Reply) { r.Reads[0].Ticket.Siblings = make([]format.Hash, 1) },
+		"another read's ticket":  func(r *proof.Reply) { r.Reads[0].Epoch = r.Receipt.Epoch },
+		"a summary left out":     func(r *proof.Reply) { r.Summaries = r.Summaries[1:] },
+		"a summary too many":     func(r *proof.Reply) { r.Summaries = append(r.Summaries, format.Summary{}) },
+		"a false summary":        func(r *proof.Reply) { r.Summaries[0].Hash[0]++ },
+		"a list cut":             func(r *proof.Reply) { r.Summaries[0].Touches = "" },
+		"a list withheld":        func(r *proof.Reply) { r.Summaries[0] = format.Summary{Hash: r.Summaries[0].Leaf()} },
+		"an empty list withheld": func(r *proof.Reply) { r.Summaries[1] = format.Summary{Hash: r.Summaries[1].Leaf()} },
+		"a false header":         func(r *proof.Reply) { r.Headers[0].Files[0]++ },
+		"a false tally":          func(r *proof.Reply) { r.Tally = new(format.TallyDelta) },
+		"the newest state":       func(r *proof.Reply) { r.Witness = fx.Must(s.Archive().OldState(5, 5, first.Queries)).Witness },
 	})
 	if got.Reads[0].Answers[0].Entry.Content.Size != 1 || got.At != s.History.Head(2) || b.Size() != 2 || b.Newest().Head() != s.History.Head(5) {
 		t.Fatalf("got %+v at %d", got, b.Size())
@@ -92,29 +94,28 @@ func TestAReadIsAnsweredAtItsReceiptsBase(t *testing.T) {
 	}
 }
 
-// Otherwise a voucher would show a save that a later read elsewhere may still miss.
-func TestADeviceThatHasReplayedFurtherStillReadsAtTheBase(t *testing.T) {
-	s, _, b := laggingScene(t)
+// Otherwise a voucher would show a save that its receipt does not pin.
+func TestADeviceThatHasReplayedFurtherStillReadsAtItsReceipt(t *testing.T) {
+	s, a, b := laggingScene(t)
+	read := ask(b, stat("d/g"))
+	s.OrderOps(read)
+	s.OrderOps(a.SignCounted(fx.Update(a.Policy, fx.Write("d/g", 3))))
 	s.sync(b)
-	if got := s.readAtBase(b, stat("d/g")); got.Reads[0].Answers[0].Entry.Content.Size != 1 || got.At != s.History.Head(2) || b.Base() != 2 {
+	got := s.rejectAll(b, s.atOwnHead(b, read), spoilers{
+		"the accepted state": func(r *proof.Reply) { r.Witness = fx.Must(s.Archive().OldState(5, 5, read.Queries)).Witness },
+	})
+	if got.Reads[0].Answers[0].Entry.Content.Size != 2 || got.At != s.History.Head(4) || b.Shown() != 4 {
 		t.Errorf("got %+v", got)
 	}
 }
 
-func TestASaveFinishesOnlyOnceABaseCoversIt(t *testing.T) {
+func TestASaveFinishesInItsOwnEpochOnceThatIsAcceptedAndPinned(t *testing.T) {
 	s, a, _ := laggingScene(t)
-	saves := []proof.SaveReceipt{{Counter: 2, Epoch: 2}}
-	early := s.jump(a)
-	early.Saves = saves
-	s.reject(a, early)
-	early.Receipt = &proof.Receipt{Epoch: 2, Hash: a.Pending[0].Hash}
-	s.reject(a, early)
-	early.Saves = nil
-	s.accept(a, early)
-
-	s.Base = s.Size()
-	s.Ticket(a.Pending[0])
-	if got := s.accept(a, s.atBase(a)); len(got.Saves) != 1 {
+	unaccepted := s.jump(a)
+	header := unaccepted.Steps[0].Header
+	s.reject(a, &proof.Reply{Summaries: []format.Summary{header.Summary()}, Headers: []format.Header{header}, Receipt: unaccepted.Receipt, Saves: unaccepted.Saves})
+	got := s.rejectAll(a, s.jump(a), spoilers{"no receipt": func(r *proof.Reply) { r.Receipt = nil }})
+	if len(got.Saves) != 1 || a.Receipt.Size() != got.Saves[0].Epoch+1 {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -137,8 +138,7 @@ func TestSignedReceiptsAreStillChecked(t *testing.T) {
 	s, _, b := laggingScene(t)
 	for name, edit := range map[string]func(*format.Header){
 		"another policy":       func(h *format.Header) { h.Policy[0]++ },
-		"a base not accepted":  func(h *format.Header) { h.Lag = 0 },
-		"the form before pins": func(h *format.Header) { h.Pinning = false },
+		"the form before pins": func(h *format.Header) { h.Pinning, h.Listing = false, false },
 		"no ticket":            func(h *format.Header) { h.Tickets[0]++ },
 	} {
 		t.Run(name, func(t *testing.T) { scene{s.Server, t}.reject(b, s.madeUpReceipt(b, ask(b, stat("d/f")), edit)) })
@@ -148,6 +148,9 @@ func TestSignedReceiptsAreStillChecked(t *testing.T) {
 	read.Late = true
 	s.reject(b, s.madeUpReceipt(b, read, asItIs))
 	read.Late = false
+	b.NoVouches = true
+	s.reject(b, s.madeUpReceipt(b, read, asItIs))
+	b.NoVouches = false
 	s.accept(b, s.madeUpReceipt(b, read, asItIs))
 }
 
@@ -157,29 +160,93 @@ func TestProtectedDirectoryIsNeverReadQuickly(t *testing.T) {
 	v.accept(v.bob, v.madeUpReceipt(v.bob, ask(v.bob, stat("other")), asItIs))
 }
 
-// Alice's save has finished. The servers put one epoch with the old base on top of her receipt, so all roots would agree.
-func TestABaseCannotGoBackBehindAFinishedSave(t *testing.T) {
-	s, a, b := laggingScene(t)
-	s.Base = s.Size()
-	s.Ticket(a.Pending[0])
-	read := ask(b, stat("d/g"))
-	r := s.madeUpReceipt(b, read, func(h *format.Header) { h.Number, h.Lag = 4, 3 })
-	r.Summaries = []format.Summary{new(fx.Must(s.Past.Header(2))).Summary(), s.History.Tip().Header.Summary(), r.Summaries[0]}
-	history := s.History.Frontier(4)
+// afterTip is madeUpReceipt on top of the whole true history, so that all roots agree.
+func (s scene) afterTip(c *verify.Client, read *verify.Op) *proof.Reply {
+	r := s.madeUpReceipt(c, read, func(h *format.Header) { h.Number = s.Size() })
+	r.Summaries = append(fx.Must(s.History.AppendSummaries(nil, c.Newest().Size(), s.Size(), 0)), r.Summaries...)
+	history := s.History.Frontier(s.Size())
 	history.Append(&r.Headers[0])
 	r.Receipt.Signature = signHead(history.Head(), 0)
-	s.reject(b, r)
+	return r
+}
+
+var ping = format.Query{Kind: format.Ping}
+
+// Alice's save of d/g has finished.
+func TestAMadeUpEpochHidesNoListBeforeIt(t *testing.T) {
+	s, a, b := laggingScene(t)
+	s.accept(a, s.jump(a))
+	for _, path := range []string{"", "d", "d/g", "d/g/below"} {
+		s.reject(b, s.afterTip(b, ask(b, stat(path))))
+		s.reject(b, s.afterTip(b, ask(b, stat("d/f"), stat(path))))
+	}
+	s.reject(b, s.afterTip(b, ask(b, format.Query{Kind: format.Locks, Path: fx.Path("d/f"), Lock: format.FileLock})))
+	s.accept(b, s.afterTip(b, ask(b, stat("d/f"), stat("e"), ping)))
+}
+
+func TestNoReadIsAnsweredFromBeforeAnAmendmentOrAnEpochWithNoList(t *testing.T) {
+	for name, add := range map[string]func(scene, *verify.Client){
+		"an amendment": func(s scene, a *verify.Client) { s.amend(a, format.Edits{Groups: []format.Group{{Name: "staff"}}}) },
+		"no list":      func(s scene, _ *verify.Client) { s.Order(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+			if name == "no list" {
+				s.Base = 1
+			}
+			s.read(b, stat(""))
+			add(s, a)
+			s.reject(b, s.afterTip(b, ask(b, stat("f"))))
+			s.reject(b, s.afterTip(b, ask(b, ping)))
+		})
+	}
+}
+
+func TestAListCountsForLaterReadsAndIsShownAgainAfterARestart(t *testing.T) {
+	s, _, b := laggingScene(t)
+	s.readAtOwnHead(b, stat("d/f"))
+	s.reject(b, s.afterTip(b, ask(b, stat("d/g"))))
+
+	b = &verify.Client{DurableState: b.DurableState, Device: b.Device, Key: b.Key}
+	read := ask(b, stat("d/f"))
+	s.OrderOps(read)
+	s.rejectAll(b, s.atOwnHead(b, read), spoilers{
+		"no old lists":       func(r *proof.Reply) { r.Reopened = nil },
+		"not the first":      func(r *proof.Reply) { r.Reopened = r.Reopened[1:] },
+		"not the last":       func(r *proof.Reply) { r.Reopened = r.Reopened[:1] },
+		"one too many":       func(r *proof.Reply) { r.Reopened = append([]format.Summary{{}}, r.Reopened...) },
+		"an old list cut":    func(r *proof.Reply) { r.Reopened[0].Touches = "" },
+		"an old list's hash": func(r *proof.Reply) { r.Reopened[0] = format.Summary{Hash: r.Reopened[0].Leaf()} },
+	})
+	s.reject(b, s.afterTip(b, ask(b, stat("d/g"))))
+}
+
+func TestADeviceKeepsItsStateUntilAReadMeetsAChange(t *testing.T) {
+	s, _, b := laggingScene(t)
+	s.Keeps = true
+	for _, c := range []struct {
+		path  string
+		keeps bool
+	}{{"d/f", true}, {"d/g", false}} {
+		read := ask(b, stat(c.path))
+		s.OrderOps(read)
+		before, reads := b.Size(), numbered([]*verify.Op{read})
+		r := sent(s.Answer(b, s.vouched(s.Size()-1, mallory, oscar), 0, reads))
+		if got := s.accept(b, r); len(got.Reads) != 1 || (b.Size() == before) != c.keeps || (len(r.Vouches) == 0) != c.keeps {
+			t.Errorf("%s: from size %d to %d, with %d vouches", c.path, before, b.Size(), len(r.Vouches))
+		}
+	}
 }
 
 func TestAReceiptNeverShrinks(t *testing.T) {
 	s, _, b := laggingScene(t)
 	first := ask(b, stat("d/f"))
 	s.OrderOps(first)
-	old := s.atBase(b, first)
+	old := s.atOwnHead(b, first)
 	old.Summaries = nil
-	s.readAtBase(b, stat("d/f"))
+	s.readAtOwnHead(b, stat("d/f"))
 	s.reject(b, old)
-	if got := s.accept(b, s.atBase(b, first)); len(got.Reads) != 1 || b.Receipt.Head() != s.History.Head(5) {
+	if got := s.accept(b, s.atOwnHead(b, first)); len(got.Reads) != 1 || b.Receipt.Head() != s.History.Head(5) {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -195,7 +262,7 @@ func TestAnOldReceiptAnswersNoNewRead(t *testing.T) {
 	s.OrderOps(read)
 	s.sync(b)
 
-	kept := s.atBase(b, read)
+	kept := s.atOwnHead(b, read)
 	kept.Receipt = nil
 	kept.Witness = fx.Must(s.Archive().OldState(3, 5, read.Queries)).Witness
 	s.reject(b, kept)
@@ -207,31 +274,29 @@ func TestAnOldReceiptAnswersNoNewRead(t *testing.T) {
 	})
 }
 
-func TestABaseBehindTheHeadIsShownAndHasItsPolicy(t *testing.T) {
+func TestAReceiptBehindTheHeadIsShownAndHasItsPolicy(t *testing.T) {
 	s, a, b := laggingScene(t)
-	s.Base = s.Size()
 	first, second := ask(b, stat("d/g")), ask(b, stat("d/g"))
 	s.OrderOps(first, second)
 	s.Order(nil)
 	s.accept(b, s.jump(b))
-	got := s.rejectAll(b, s.atBase(b, first), spoilers{"no base": func(r *proof.Reply) { r.Headers, r.OldHeaders = nil, r.OldHeaders[1:] }})
-	if got.At != s.History.Head(3) || got.Reads[0].Answers[0].Entry.Content.Size != 2 {
+	got := s.rejectAll(b, s.atOwnHead(b, first), spoilers{"no header": func(r *proof.Reply) { r.Headers, r.OldHeaders = nil, nil }})
+	if got.At != s.History.Head(4) || got.Reads[0].Answers[0].Entry.Content.Size != 2 {
 		t.Errorf("got %+v", got)
 	}
-	outdated := s.atBase(b, second)
+	outdated := s.atOwnHead(b, second)
 	amendment := a.SignCounted(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(a.Policy, alice, format.Edits{})})
-	if s.OrderOps(amendment).Header.Lag > 0 {
-		t.Error("an epoch with an amendment is not its own base")
+	if s.OrderOps(amendment).Header.Touches != format.TouchesAll {
+		t.Error("an epoch with an amendment does not touch everything")
 	}
 	s.sync(b)
-	outdated.OldHeaders = []proof.HeaderProof{fx.Must(s.Past.HeaderProof(2, s.Size()))}
 	s.reject(b, outdated)
 }
 
 func TestASealCountsOnlyInAnAcceptedEpoch(t *testing.T) {
 	s, _, b := laggingScene(t)
 	op := b.SignCounted(seal)
-	r := s.madeUpReceipt(b, ask(b, stat("")), func(h *format.Header) { h.Counted = format.CountedLeaf(op.Hash, op.Signature, format.Result{}) })
+	r := s.madeUpReceipt(b, ask(b, stat("d/f")), func(h *format.Header) { h.Counted = format.CountedLeaf(op.Hash, op.Signature, format.Result{}) })
 	r.Saves = []proof.SaveReceipt{{Counter: 1, Epoch: r.Receipt.Epoch}}
 	s.reject(b, r)
 }
@@ -239,8 +304,8 @@ func TestASealCountsOnlyInAnAcceptedEpoch(t *testing.T) {
 func TestEveryLaterHeadMustExtendTheReceipts(t *testing.T) {
 	s, _, b := laggingScene(t)
 	other := s.fork(3)
-	s.Order(nil)
-	s.readAtBase(b, stat("d/f"))
+	s.Order(nil, format.Hash{1})
+	s.readAtOwnHead(b, stat("d/f"))
 	for range 3 {
 		other.Order(nil)
 	}
@@ -260,7 +325,7 @@ func TestAReceiptCannotHideAnAmendmentBeforeIt(t *testing.T) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	s.read(b, stat(""))
 	s.amend(a, format.Edits{Groups: []format.Group{{Name: "staff"}}})
-	r := s.madeUpReceipt(b, ask(b, stat("")), func(h *format.Header) { h.Number, h.Lag = 3, 1 })
+	r := s.madeUpReceipt(b, ask(b, stat("")), func(h *format.Header) { h.Number = 3 })
 	r.Summaries = []format.Summary{s.History.Tip().Header.Summary(), r.Summaries[0]}
 	history := s.History.Frontier(3)
 	history.Append(&r.Headers[0])
@@ -280,7 +345,7 @@ func TestAReceiptCannotLieBeyondAResume(t *testing.T) {
 	s.amend(a, format.Edits{Settings: &settings})
 	resumed := s.History.Tip().Header
 	receiptUnder := func(policy format.Hash) *proof.Reply {
-		r := s.madeUpReceipt(b, ask(b, stat("")), func(h *format.Header) { h.Number, h.Lag, h.Policy = 3, 1, policy })
+		r := s.madeUpReceipt(b, ask(b, stat("")), func(h *format.Header) { h.Number, h.Policy = 3, policy })
 		r.Summaries = []format.Summary{resumed.Summary(), r.Summaries[0]}
 		r.Reads = nil
 		history := s.History.Frontier(3)
@@ -300,7 +365,7 @@ func TestAReadSignsOnlyAStoredView(t *testing.T) {
 		t.Error("a device with nothing on disk signs more than the genesis")
 	}
 	b.Stored = b.Newest().Head()
-	if s.readAtBase(b, stat("")); ask(b, stat("")).View != s.History.Head(2) {
+	if s.readAtOwnHead(b, stat("d/f")); ask(b, stat("")).View != s.History.Head(2) {
 		t.Error("the view is not the stored one")
 	}
 }
@@ -311,7 +376,7 @@ func TestAWindowFollowsItsDeltas(t *testing.T) {
 	for i := range 12 {
 		switch i % 4 {
 		case 0, 1:
-			s.readAtBase(b, stat(""))
+			s.readAtOwnHead(b, stat("d/f"))
 		case 2:
 			s.accept(b, s.Answer(b, nil, b.Size()+1, nil))
 		case 3:
@@ -328,11 +393,11 @@ func TestAWindowFollowsItsDeltas(t *testing.T) {
 func TestCopiesOfAWindowDoNotDisturbEachOther(t *testing.T) {
 	s, _, b := laggingScene(t)
 	for range 8 {
-		s.readAtBase(b, stat(""))
+		s.readAtOwnHead(b, stat("d/f"))
 		twin := *b
-		s.readAtBase(b, stat(""))
+		s.readAtOwnHead(b, stat("d/f"))
 		want := codec.Encode(&b.Window)
-		s.accept(&twin, s.madeUpReceipt(&twin, ask(&twin, stat("")), func(h *format.Header) { h.Files[0]++ }))
+		s.accept(&twin, s.madeUpReceipt(&twin, ask(&twin, stat("d/f")), func(h *format.Header) { h.Files[0]++ }))
 		if !bytes.Equal(codec.Encode(&b.Window), want) {
 			t.Fatal("the copy has overwritten a summary")
 		}

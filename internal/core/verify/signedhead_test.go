@@ -9,19 +9,19 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
-// jumpToBase raises the base to the tip, and returns the reply that takes a client there to answer a new read.
-func (s scene) jumpToBase(c *verify.Client) *proof.Reply {
-	s.Base = s.Size()
+// jumpToTip returns the reply that takes a client to the tip, to answer a new read.
+func (s scene) jumpToTip(c *verify.Client) *proof.Reply {
+	tip := s.Size()
 	read := ask(c, stat(""))
 	s.OrderOps(read)
-	return sent(s.Answer(c, s.vouched(s.Base, mallory, oscar), 0, numbered([]*verify.Op{read})))
+	return sent(s.Answer(c, s.vouched(tip, mallory, oscar), 0, numbered([]*verify.Op{read})))
 }
 
 func TestALoneReadTakesOneSignatureOfItsNode(t *testing.T) {
 	s, _, b := laggingScene(t)
-	r := s.jumpToBase(b)
+	r := s.jumpToTip(b)
 	if r.SignsHead() {
-		t.Error("the node signed the base too")
+		t.Error("the node signed the accepted head too")
 	}
 	s.rejectAll(b, r, spoilers{
 		"no receipt":          func(r *proof.Reply) { r.Receipt, r.Reads, r.Summaries = nil, nil, r.Summaries[:len(r.Summaries)-1] },
@@ -35,11 +35,11 @@ func TestALoneReadTakesOneSignatureOfItsNode(t *testing.T) {
 func TestAVectorForAnUnsignedHeadBringsItsSignature(t *testing.T) {
 	s, a, b := laggingScene(t)
 	s.OrderOps(b.SignCounted(seal))
-	early := bare(s.jumpToBase(b))
+	early := bare(s.jumpToTip(b))
 	early.Saves = nil
 	early.Signature = format.Signature{}
 	s.accept(b, early)
-	r := s.atBase(b)
+	r := s.atOwnHead(b)
 	got := s.rejectAll(b, r, spoilers{
 		"none":        func(r *proof.Reply) { r.Signature = format.Signature{} },
 		"a false one": func(r *proof.Reply) { r.Signature[0]++ },
@@ -54,14 +54,14 @@ func TestAVectorForAnUnsignedHeadBringsItsSignature(t *testing.T) {
 
 func TestAnUnsignedHeadStillGivesEvidence(t *testing.T) {
 	s, _, b := laggingScene(t)
-	s.accept(b, s.jumpToBase(b))
+	s.accept(b, s.jumpToTip(b))
 	wantAlarm(t, b.FalseState("a state is false"))
 
 	forged := team.Client(oscar).SignCounted(seal)
 	forged.Signature[0]++
 	from := s.Size()
 	s.OrderOps(forged)
-	s.accept(b, s.jumpToBase(b))
+	s.accept(b, s.jumpToTip(b))
 	signed := b.SignedHead()
 	excerpt := sent(fx.Must(s.Archive().Excerpt(from, b.Size(), signed.Size())))
 	if e := wantAlarm(t, verify.SpotCheck(excerpt, from, b.Policy, signed)); e.FalseEpoch.Signed.Size() <= b.Size() {

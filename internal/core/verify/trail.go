@@ -176,15 +176,6 @@ func (c *Client) followTrail(mine, theirs *Note) (split *Split, isJoined bool) {
 	return nil, false
 }
 
-// addSummaries adds those of the reply to the window and the trail.
-func (k *check) addSummaries() {
-	k.Window.add(k.reply.Summaries...)
-	k.out.Trail = slices.Grow(k.out.Trail, len(k.reply.Summaries))
-	for _, s := range k.reply.Summaries {
-		k.out.Trail = append(k.out.Trail, Subtree{Root: s.Leaf()})
-	}
-}
-
 // takeLeaves replaces the trail of a jump, from what was the newest head, with the hash of each epoch.
 func (k *check) takeLeaves(newest *format.Checkpoint) error {
 	leaves := k.reply.Leaves

@@ -88,13 +88,12 @@ func TestVectors(t *testing.T) {
 	v.put("read.reply", reply)
 	v.put("read.entry", &s.accept(b, reply).Reads[0].Answers[0].Entry)
 
-	v.say("Alice writes the second file in epoch 3. Epoch 4 holds Bob's read, number 8, of the first, and has the base 4.")
+	v.say("Alice writes the second file in epoch 3. Epoch 4 holds Bob's read, number 8, of the first. It is answered from size 3, since the list of epoch 3 does not meet it.")
 	s.save(a, fx.Write("d/g", 3))
 	read = &b.ReadSigner([16]byte{8}, []format.Query{stat("d/f")})()[0]
-	s.Base = 4
 	b.Expect(8, read)
 	s.OrderOps(read)
-	reply = sent(s.Answer(b, s.vouched(4, mallory, oscar), 0, numbered([]*verify.Op{read})))
+	reply = sent(s.Answer(b, nil, 0, numbered([]*verify.Op{read})))
 	s.accept(b, reply)
 	v.put("lagging", &read.Structure)
 	v.put("lagging.reply", reply)

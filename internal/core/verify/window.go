@@ -2,33 +2,48 @@ package verify
 
 import (
 	"errors"
-	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 )
 
-// A Window is the tally of a head, and the summary of every epoch from there to a later one. So it knows
+// A Window is the tally of a head, and the leaf hash of every epoch from there to a later one. So it knows
 // the history's root at each of those sizes, and at each size that is pinned. A copy is a snapshot.
 type Window struct {
-	Before    format.Frontier // the history up to Header
-	Header    format.Header
-	Tally     format.Tally
-	Summaries []format.Summary
+	Before format.Frontier // the history up to Header
+	Header format.Header
+	Tally  format.Tally
+	Leaves []format.Hash
 	// SomePins stand in for the tally's pins in a note that has no room for them all.
 	SomePins format.PinPages
 
-	shortcut format.Frontier // the history at some size, so that not all summaries are hashed again
+	shortcut format.Frontier     // the history at some size, so that not all leaves are hashed again
+	lagged   []format.LagSummary // what an earlier release has signed in place of the leaves
 }
 
 func (w *Window) Code(c *codec.Coder) {
 	w.Before.Code(c)
 	w.Header.Code(c)
 	w.Tally.Code(c)
-	codec.List(c, &w.Summaries, proof.MaxSummaries)
+	codeLeaves(c, &w.Leaves, &w.lagged)
 	if w.isExcerpt() {
 		w.SomePins.Code(c)
+	}
+}
+
+// codeLeaves codes those of a window, or else the summaries that earlier releases had there.
+func codeLeaves(c *codec.Coder, leaves *[]format.Hash, lagged *[]format.LagSummary) {
+	arePlain := len(*leaves) > len(*lagged)
+	if c.Mark(&arePlain); arePlain {
+		if codec.List(c, leaves, proof.MaxSummaries); len(*leaves) == 0 {
+			c.Fail("a mark before no leaves")
+		}
+		return
+	}
+	codec.List(c, lagged, proof.MaxSummaries)
+	for i := 0; c.Reading() && i < len(*lagged); i++ {
+		*leaves = append(*leaves, (*lagged)[i].Leaf())
 	}
 }
 
@@ -48,32 +63,26 @@ func (w *Window) excerpt(sizes []uint64) *Window {
 // Start returns the size of the tally's head.
 func (w *Window) Start() uint64 { return w.Header.Size() }
 
-// End returns the size that the summaries lead to.
-func (w *Window) End() uint64 { return w.Start() + uint64(len(w.Summaries)) }
+// End returns the size that the leaves lead to.
+func (w *Window) End() uint64 { return w.Start() + uint64(len(w.Leaves)) }
 
-// add appends summaries. It uses spare capacity only if no other copy of the window has.
-func (w *Window) add(more ...format.Summary) {
-	if n := len(w.Summaries); n < cap(w.Summaries) && w.Summaries[:n+1][n] != (format.Summary{}) {
-		w.Summaries = slices.Clip(w.Summaries)
-	}
-	w.Summaries = append(w.Summaries, more...)
-}
+func (w *Window) add(leaves ...format.Hash) { w.Leaves = append(unshared(w.Leaves), leaves...) }
 
 // moveTo gives the window the tally of a later head.
 func (w *Window) moveTo(before format.Frontier, h *format.Header, t format.Tally) {
-	w.Summaries = w.Summaries[min(h.Size(), w.End())-w.Start():]
+	w.Leaves = w.Leaves[min(h.Size(), w.End())-w.Start():]
 	w.Before, w.Header, w.Tally = before, *h, t
 }
 
-// sumsUp reports whether the window has the summary of this very header.
+// sumsUp reports whether the window has the leaf of this very header.
 func (w *Window) sumsUp(h *format.Header) bool {
-	return h.Pinning && h.Number >= w.Start() && h.Number < w.End() && w.Summaries[h.Number-w.Start()] == h.Summary()
+	return h.Pinning && h.Number >= w.Start() && h.Number < w.End() && w.Leaves[h.Number-w.Start()] == h.Leaf()
 }
 
-// extend grows a history that is at least as large as the tally's towards a size, as far as the summaries go.
+// extend grows a history that is at least as large as the tally's towards a size, as far as the leaves go.
 func (w *Window) extend(history *format.Frontier, size uint64) {
 	for history.Size < min(size, w.End()) {
-		history.AppendSummary(w.Summaries[history.Size-w.Start()])
+		history.AppendLeaf(w.Leaves[history.Size-w.Start()])
 	}
 }
 
@@ -134,8 +143,8 @@ func (w *Window) rulesOut(r *format.Receipt) bool {
 
 // A WindowDelta leads from one of a client's windows to a later one. It is for the client's own disk.
 type WindowDelta struct {
-	moved     *windowMove
-	summaries []format.Summary
+	moved  *windowMove
+	leaves []format.Hash
 }
 
 type windowMove struct {
@@ -152,7 +161,7 @@ func (m *windowMove) Code(c *codec.Coder) {
 
 func (d *WindowDelta) Code(c *codec.Coder) {
 	codec.Option(c, &d.moved)
-	codec.List(c, &d.summaries, proof.MaxSummaries)
+	codeLeaves(c, &d.leaves, new([]format.LagSummary))
 }
 
 // Since returns what leads to w from an earlier window of the same history, or from the zero Window.
@@ -166,7 +175,7 @@ type TallyMove struct {
 
 // SinceWith is Since that uses a known move if it fits, which spares it a comparison of the two tallies.
 func (w *Window) SinceWith(old *Window, known TallyMove) WindowDelta {
-	d := WindowDelta{summaries: w.Summaries[max(old.End(), w.Start())-w.Start():]}
+	d := WindowDelta{leaves: w.Leaves[max(old.End(), w.Start())-w.Start():]}
 	switch {
 	case w.Header == old.Header:
 	case known.From == old.Start() && known.To == w.Start():
@@ -187,6 +196,6 @@ func (w *Window) Plus(d *WindowDelta) (Window, error) {
 		}
 		next.moveTo(m.before, &m.header, tally)
 	}
-	next.add(d.summaries...)
+	next.add(d.leaves...)
 	return next, nil
 }

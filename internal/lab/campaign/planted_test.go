@@ -38,6 +38,9 @@ var bugs = []struct {
 	{"a read's ticket is not checked", "core/verify/reads.go",
 		[]string{"op == nil || read.Epoch >= k.Receipt.Size()", "op == nil", "h == nil || read.Ticket.Root(format.Ticket(k.Device, op.Hash)) != h.Tickets", "h == nil && false"},
 		"--attacks 4 --only stale-read", "forks merged"},
+	{"touch lists are not read", "core/verify/fresh.go",
+		[]string{"l.spares(state, ticket, queries)", "true"},
+		"--attacks 4 --only list-ignored", "not reported|not linearizable|forks merged|contradiction served"},
 	{"vouches are not checked", "core/verify/reply.go",
 		[]string{"!k.vouched()", "false"},
 		"--attacks 8 --only forge-vouch", "contradiction served"},
@@ -45,7 +48,7 @@ var bugs = []struct {
 		[]string{
 			"h == nil || save.Inclusion.Root(format.CountedLeaf(op.Hash, op.Signature, save.Result)) != h.Counted", "h == nil && false",
 			"k.VectorCheckpoint.Vector.At(k.Device.Slot()) < op.Counter", "false",
-			"save.Epoch >= k.Base()", "false",
+			"save.Epoch >= k.Shown()", "false",
 		},
 		"--attacks 8 --only fake-ack", "contradiction served|forks merged|not reported"},
 	{"a link is dated by the servers alone", "core/verify/chain.go",

@@ -58,7 +58,7 @@ func (p *plot) editAnswers(edit func(files *merkle.Node, q *format.Query) *merkl
 	p.reply = func(l *link, r *wire.Reply) bool {
 		parser := merkle.NewParser()
 		defer parser.Release()
-		files, err := parser.Parse(r.Files, l.base.Files)
+		files, err := parser.Parse(r.Files, l.shown.Files)
 		if err != nil {
 			return true // another plot was first
 		}
@@ -69,7 +69,7 @@ func (p *plot) editAnswers(edit func(files *merkle.Node, q *format.Query) *merkl
 				files = edit(files, &request.Part.Of(&request.Structure)[0])
 			}
 		}
-		if files.Hash() != l.base.Files {
+		if files.Hash() != l.shown.Files {
 			r.Files = branch.Answers(&state.State{Files: files, Policy: p.policy}, queries).Files
 			p.strike(l)
 		}
@@ -89,7 +89,7 @@ func omitProof(p *plot) error {
 	return nil
 }
 
-// staleRead answers with a true proof at the base of the head that the victim has. That
+// staleRead answers with a true proof at the head that the victim has. That
 // head is an old one, and therefore lacks the read's ticket.
 func staleRead(p *plot) error {
 	p.request = func(l *link, r *wire.Request) bool {
@@ -99,10 +99,10 @@ func staleRead(p *plot) error {
 		reply := new(wire.Reply)
 		p.server.home(l.device).Use(func(h *branch.History) {
 			accepted := min(max(l.cursor.Size, l.header.Size()), h.Size())
-			old := h.OldState(h.At(accepted).Header.Base(), accepted, r.Structure.Queries)
-			reply.Reads = []proof.ReadReceipt{{ID: r.ID, Epoch: old.Header.Number}}
-			reply.OldHeaders = []proof.HeaderProof{old.HeaderProof}
-			reply.Witness = old.Witness
+			old := h.OldState(accepted, accepted, r.Structure.Queries)
+			reply.Reads = []proof.ReadReceipt{{ID: r.ID}} // no receipt is older than the genesis
+			reply.OldHeaders = []proof.HeaderProof{h.OldState(1, accepted, nil).HeaderProof}
+			reply.Files = old.Files // a seal may have changed the registry since its receipt
 		})
 		p.strike(l)
 		l.client.Send(wire.KindReply, reply)

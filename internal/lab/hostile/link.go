@@ -37,7 +37,7 @@ type link struct {
 type meant struct {
 	header  format.Header // of its accepted head
 	receipt format.Header
-	base    format.Header // of that receipt's base, once a reply has shown it
+	shown   format.Header // of the earlier of the two, which answers reads
 	newest  uint64
 }
 
@@ -62,7 +62,7 @@ func (m *meant) follow(r *proof.Reply) {
 	if r.Receipt != nil {
 		find(&m.receipt, r.Receipt.Epoch+1)
 	}
-	find(&m.base, m.receipt.Base())
+	find(&m.shown, min(m.header.Size(), m.receipt.Size()))
 	m.newest = max(m.header.Size(), m.receipt.Size())
 }
 

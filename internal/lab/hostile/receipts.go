@@ -9,10 +9,13 @@ import (
 // A result comes with a receipt, whose head nobody has vouched for. These attacks lie in that part of a reply.
 var receiptAttacks = []Attack{
 	{"receipt-other", Rejected, "give a receipt whose ticket names another device", lie(ticketForAnother)},
-	{"base-falls", Rejected, "put an epoch with an old base on top of one that has raised it", lie(lowerBase)},
-	{"base-false", Rejected, "answer reads from a made-up epoch that is its own base", lie(madeUpBase)},
-	{"leaf-gap", Rejected, "lower the base, and leave out the epoch that raised it", leafGap},
-	{"early-ack", Rejected, "acknowledge an update with no receipt whose base covers it", earlyAck},
+	{"list-ignored", Rejected, "answer a read from before an epoch whose touch list meets it", lie(passChange)},
+	{"list-withheld", Rejected, "do so, and show only that epoch's hash", withSummaries(withholdList)},
+	{"list-cut", Rejected, "do so, and show its list without the path", withSummaries(cutList)},
+	{"leaf-gap", Rejected, "do so, and leave out that epoch", withSummaries(leaveOutFirst)},
+	{"list-false", Alarmed, "make epochs whose touch lists leave out what they change", emptyLists},
+	{"state-false", Rejected, "answer reads from a made-up epoch", madeUpState},
+	{"early-ack", Rejected, "acknowledge an update with no receipt that covers it", earlyAck},
 }
 
 // lie gives each device a branch that makes its tickets in a way of its own.
@@ -26,9 +29,12 @@ func lie(issue func(*branch.History, *wire.Request) uint64) func(*plot) error {
 	}
 }
 
+// emptyWitness shows a trie with nothing in it.
+var emptyWitness = []byte{0}
+
 func emptyTree(e *branch.Epoch) { e.State.Files = nil }
 
-// hideUpdates puts a read's ticket in a made-up epoch right after the victim's head, with the old base.
+// hideUpdates puts a read's ticket in a made-up epoch right after the victim's head, which it says has touched nothing.
 // The victim can only take that answer. But the receipt's pin is missing from every colleague's history.
 func hideUpdates(h *branch.History, r *wire.Request) (accepted uint64) {
 	s := &r.Structure
@@ -36,9 +42,9 @@ func hideUpdates(h *branch.History, r *wire.Request) (accepted uint64) {
 		return 0
 	}
 	draft := branch.TicketFor(s)
-	draft.KeepsBase = true
 	draft.Falsify = emptyTree
-	return h.Add(draft).Header.Base()
+	h.Add(draft)
+	return h.TrueSize()
 }
 
 // quickRejoin hides updates once, and then answers as if that receipt had never been given.
@@ -81,27 +87,73 @@ func ticketForAnother(h *branch.History, r *wire.Request) (accepted uint64) {
 	return h.Size()
 }
 
-// lowerBase would give a stale answer on no fork at all: whoever finished at the higher base has a prefix of the victim's head.
-func lowerBase(h *branch.History, r *wire.Request) (accepted uint64) {
-	h.Order(branch.Random())
+// passChange would give a stale answer on no fork at all: whoever finished at the epoch that
+// has changed the path has a prefix of the victim's head.
+func passChange(h *branch.History, r *wire.Request) (accepted uint64) {
+	if r.Structure.Op != format.OpRead {
+		return 0
+	}
+	accepted = h.TrueSize()
+	touches := format.TouchesAll
+	if q := r.Structure.Queries; len(q) == 1 && q[0].Kind != format.Ping {
+		touches = format.NewTouchList([]format.Touch{format.TouchOf(q[0].Path)})
+	}
+	h.Add(branch.Draft{Tickets: branch.Random(), Falsify: func(e *branch.Epoch) { e.Header.Touches = touches }})
 	draft := branch.TicketFor(&r.Structure)
-	draft.Falsify = func(e *branch.Epoch) { e.Header.Lag = 2 }
-	return h.Add(draft).Header.Base()
+	draft.Falsify = emptyTree
+	h.Add(draft)
+	return accepted
 }
 
-func leafGap(p *plot) error {
+// withSummaries is passChange that also alters the last two summaries: of the change, and of the ticket.
+func withSummaries(alter func(lastTwo []format.Summary) []format.Summary) func(*plot) error {
+	return func(p *plot) error {
+		p.reply = func(_ *link, r *wire.Reply) bool {
+			if first := len(r.Summaries) - 2; first >= 0 {
+				r.Summaries = append(r.Summaries[:first], alter(r.Summaries[first:])...)
+			}
+			return true
+		}
+		return lie(passChange)(p)
+	}
+}
+
+func withholdList(s []format.Summary) []format.Summary {
+	return []format.Summary{{Hash: s[0].Leaf()}, s[1]}
+}
+
+func cutList(s []format.Summary) []format.Summary {
+	return []format.Summary{{Hash: s[0].Hash, HasList: true}, s[1]}
+}
+
+func leaveOutFirst(s []format.Summary) []format.Summary { return s[1:] }
+
+// emptyLists would let later reads miss the victim's finished updates, if it did not replay them first.
+func emptyLists(p *plot) error {
+	p.apart()
+	return p.forge(func(_ *branch.Branch, h *branch.History) error {
+		h.EmptiesLists = true
+		return nil
+	})
+}
+
+// madeUpState gives the witness of the ticket's own epoch, whose tree is empty.
+func madeUpState(p *plot) error {
 	p.reply = func(_ *link, r *wire.Reply) bool {
-		r.Summaries = r.Summaries[min(1, len(r.Summaries)):]
+		if len(r.Reads) > 0 {
+			r.Files = emptyWitness
+		}
 		return true
 	}
-	return lie(lowerBase)(p)
+	return lie(madeUpTicket)(p)
 }
 
-func madeUpBase(h *branch.History, r *wire.Request) (accepted uint64) {
+func madeUpTicket(h *branch.History, r *wire.Request) (accepted uint64) {
 	if r.Structure.Op != format.OpRead {
 		return 0
 	}
 	draft := branch.TicketFor(&r.Structure)
 	draft.Falsify = emptyTree
-	return h.Add(draft).Header.Number
+	h.Add(draft)
+	return h.TrueSize()
 }

@@ -18,7 +18,7 @@ type oracle struct {
 	points   map[format.Head]*point
 	edits    map[format.Hash][]fx.Edit // of each update
 	forged   map[format.Hash]bool
-	seals    map[format.Hash]bool // which show nothing, and so wait for no base
+	seals    map[format.Hash]bool // which show nothing, and so wait for no receipt
 	unpinned map[*point]bool      // epochs whose tickets pin nothing
 	finished []result
 }
@@ -166,8 +166,23 @@ func (w *world) judgeRead(d *device, p *point, r *read, got *state.Answer) {
 	// With honest servers there is one line, and this is linearizability.
 	for _, earlier := range w.finished[:r.after] {
 		isForked := !earlier.receipt.inLine(w.receipt(d))
-		w.require(p.extends(earlier.state) || isForked, "P4: device %d read a state that was old before it began, and has not been forked for it", d.Device)
+		if p.extends(earlier.state) || isForked {
+			continue
+		}
+		w.require(!d.NoVouches && earlier.state.hasSameAnswer(p, r.path), "P4: device %d read what was old before it began, and has not been forked for it", d.Device)
+		w.note("verified read, from before a finished result")
 	}
+}
+
+// hasSameAnswer reports whether the policy and the entry at a path have stayed as they were at an earlier point.
+func (p *point) hasSameAnswer(since *point, path string) bool {
+	entry, status := since.files.Stat(path)
+	for ; p.size > since.size; p = p.parent {
+		if then, thenStatus := p.files.Stat(path); p.policy != since.policy || thenStatus != status || !reflect.DeepEqual(then, entry) {
+			return false
+		}
+	}
+	return p == since
 }
 
 // judgeFinish is called when an operation's result is given to its user.

@@ -9,7 +9,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // signRelease has a device send a read with no queries.
@@ -18,12 +17,14 @@ func (w *world) signRelease(d *device) {
 	w.note("release", d.Device)
 }
 
-// chooseBase says where a branch's next epochs raise the base to.
+// chooseBase says where a branch's next epochs raise the base to, if it is still from before touch lists. It may upgrade the branch.
 func (w *world) chooseBase(b *branch) {
-	b.Base = pick(w, []uint64{epoch.OwnBase, 0, b.Size(), 1 + w.Uint64N(b.Size())})
+	if b.Base > 0 {
+		b.Base = pick(w, []uint64{0, 1, b.Size(), b.Size() + 1, 1 + w.Uint64N(b.Size())})
+	}
 }
 
-// ticketAgain gives new tickets for all that a device awaits, as a node does once the base has risen.
+// ticketAgain gives new tickets for all that a device awaits, as a node does in a new session.
 func (w *world) ticketAgain(d *device) {
 	w.chooseBase(d.home)
 	w.ticket(d.home, d.outstanding())
@@ -109,13 +110,16 @@ func (w *world) cutPower(d *device) {
 }
 
 // freeze answers a read from an accepted state, with a receipt in a made-up epoch. That follows
-// the device's newest head, or the tip of its branch, whose base may be higher.
+// the device's newest head, or the tip of its branch, whose lists may meet the read.
 func (w *world) freeze(d *device) {
 	b, ids := d.home, slices.Sorted(maps.Keys(d.reads))
 	if len(ids) == 0 || !b.tip.extends(w.place(d)) {
 		return
 	}
 	id, line, reply := pick(w, ids), d.Newest().Frontier(), new(proof.Reply)
+	for number := d.Size(); number < line.Size && b.tip.extends(w.rest(d)); number++ {
+		reply.Reopened = append(reply.Reopened, new(fx.Must(b.Past.Header(number))).Summary())
+	}
 	if b.tip.extends(w.rest(d)) && w.IntN(3) > 0 {
 		for line.Size < b.Size() {
 			header := fx.Must(b.Past.Header(line.Size))
@@ -124,12 +128,12 @@ func (w *world) freeze(d *device) {
 		}
 	}
 	op, made := d.reads[id].op, d.Head.Header
-	base := pick(w, []uint64{d.Size(), max(d.Base(), 1), 1 + w.Uint64N(d.Size())})
+	shown := pick(w, []uint64{d.Size(), d.Size(), 1 + w.Uint64N(d.Size())})
 	made.Number = line.Size
 	made.Pinning = true
-	made.Lag = made.Size() - base
+	made.Listing, made.Touches, made.Lag = true, "", 0
 	made.Tickets = format.Ticket(d.Device, op.Hash)
-	flaw := w.IntN(8)
+	flaw := w.IntN(12)
 	if flaw == 0 {
 		made.Tickets = format.Ticket(mallory, op.Hash)
 	}
@@ -144,7 +148,7 @@ func (w *world) freeze(d *device) {
 	reply.Headers = []format.Header{made}
 	reply.Receipt = &proof.Receipt{Epoch: made.Number, Hash: op.Hash, Signature: team.Node.Sign(line.Head().Claim(team.Policy.FS, 0))}
 	reply.Reads = []proof.ReadReceipt{{ID: id, Epoch: made.Number}}
-	old := fx.Must(b.Archive().OldState(base, d.Size(), op.Part.Of(&op.Structure)))
+	old := fx.Must(b.Archive().OldState(shown, d.Size(), op.Part.Of(&op.Structure)))
 	reply.OldHeaders = []proof.HeaderProof{old.HeaderProof}
 	reply.Witness = old.Witness
 	switch flaw {
@@ -152,6 +156,15 @@ func (w *world) freeze(d *device) {
 		reply.Receipt.Signature = format.Signature{}
 	case 2:
 		reply.Summaries = reply.Summaries[1:]
+	case 3, 4, 5:
+		lists := slices.Concat(reply.Reopened, reply.Summaries)
+		for i := range lists {
+			if s := &lists[i]; s.Touches != "" {
+				*s = pick(w, []format.Summary{{Hash: s.Leaf()}, {Hash: s.Hash, HasList: true}})
+				w.note("hidden list")
+			}
+		}
+		reply.Reopened, reply.Summaries = lists[:len(reply.Reopened)], lists[len(reply.Reopened):]
 	}
 	w.note("made-up receipt", d.Device)
 	w.transmit(d, codec.Encode(reply), true)

@@ -124,6 +124,7 @@ func (w *world) build(d *device, b *branch, jump *reply.Vouched, to uint64) []by
 		}
 	}
 	b.NewTally = w.IntN(2) == 0
+	b.Keeps = w.IntN(2) == 0
 	data := codec.Encode(b.Answer(d.Client, jump, to, reads))
 	d.heard = append(d.heard, data)
 	return data

@@ -14,7 +14,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // Devices 0 to 3 are honest, and 1 and 2 are one user's. Mallory has the next
@@ -99,6 +98,9 @@ var actions = []action{
 func (s Schedule) Run() (counts Counts, err error) {
 	w := &world{Schedule: s, Rand: rand.New(rand.NewPCG(s.Seed, 0)), counts: Counts{}}
 	w.branches = []*branch{{team.Server(), w.begin()}}
+	if w.IntN(4) == 0 {
+		w.branches[0].Base = 1
+	}
 	defer func() {
 		for _, b := range w.branches {
 			b.Close()
@@ -155,7 +157,7 @@ func (w *world) settle() {
 // drain has the servers answer all that a device awaits.
 func (w *world) drain(d *device, seals bool) {
 	b := d.home
-	b.Base = epoch.OwnBase
+	b.Base = 0
 	for round := 0; !d.alarmed && (d.busy() || seals && !d.Sealed()); round++ {
 		w.require(round < 24, "P10: device %d makes no progress with servers that answer everything", d.Device)
 		if seals {

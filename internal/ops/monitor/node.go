@@ -56,7 +56,6 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 		{"tree_paged_bytes", float64(front.TreePages.Bytes), "Pages of the tree on disk."},
 		{"tree_page_reads_total", float64(front.TreePages.Reads), "Pages of the tree that were not in memory when they were needed."},
 		{"unvouched_epochs", float64(front.Size - min(front.Vouched, front.Size)), "Epochs since the last fully vouched head."},
-		{"base_lag_epochs", float64(front.Size - front.Base), "Epochs since the state that reads are answered from."},
 		{"pins", float64(front.Pins), "Heads that are pinned for some device. Each costs a newcomer about 34 bytes."},
 		{"releases_total", float64(front.Releases), "Reads that it has ordered as releases, to end their devices' pins."},
 		{"sessions", float64(front.Sessions), "Connected clients."},

@@ -63,20 +63,6 @@ func TestTheDelayIsThatOfAnEpochsFirstVouch(t *testing.T) {
 	})
 }
 
-func TestASavesTicketDoesNotWaitForTheCrowd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newBusyScene(t, 0)
-		c.save(3)
-		c.crowded = true
-		for voucher := range format.DeviceID(2) {
-			c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(voucher, c.tip.Size())})
-		}
-		if len(c.proposed) != 1 || c.urgent {
-			t.Error("it has not been proposed, or the next reads will not wait either")
-		}
-	})
-}
-
 func TestDevicesThatWorkSeldomGetFewerEpochs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBusyScene(t, 0)

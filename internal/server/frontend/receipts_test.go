@@ -57,9 +57,12 @@ func (c *scene) commit() {
 	c.Applied(c.Ledger.Writer.Apply(c.tip.Size(), items))
 }
 
-func (c *scene) read(device format.DeviceID) *session {
-	s := c.sessions[device][0]
-	c.tickets = append(c.tickets, ticket{session: s, hash: randomHash(), reads: make([]read, 1)})
+func (c *scene) read(device format.DeviceID) *session { return c.readPath(device, "other") }
+
+func (c *scene) readPath(device format.DeviceID, path string) *session {
+	s, reads := c.sessions[device][0], make([]read, 1)
+	reads[0].Queries = []format.Query{{Path: fx.Path(path)}}
+	c.tickets = append(c.tickets, ticket{session: s, hash: randomHash(), reads: reads})
 	c.commit()
 	return s
 }
@@ -74,45 +77,60 @@ func (c *scene) save(device format.DeviceID) *session {
 
 func (s *session) canBeAnswered() bool { return s.neededSize() > 0 && s.neededSize() <= s.reach() }
 
-func TestASaveWaitsForVouchesAndHoldsUpNoRead(t *testing.T) {
+func TestASaveTakesOneEpochAndHoldsUpOnlyTheReadsThatMeetIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBusyScene(t, 0)
 		saver := c.save(3)
 		saved := c.tip.Size()
-		if !c.read(4).canBeAnswered() || saver.neededSize() > 0 || c.tip.Header.Base() >= saved {
-			t.Fatal("a read waits for vouches, or a save does not")
+		elsewhere, there := c.read(4), c.readPath(2, "f")
+		if !elsewhere.canBeAnswered() || saver.neededSize() != saved || there.neededSize() != saved {
+			t.Fatalf("the save is in size %d, and the sizes needed are %d, %d and %d", saved, elsewhere.neededSize(), saver.neededSize(), there.neededSize())
 		}
 		c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(0, saved)})
-		c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(1, saved)})
-		if saver.neededSize() > 0 || len(c.proposed) != 1 {
-			t.Fatal("a save finishes on vouches alone, or its ticket is not proposed at once")
+		if saver.canBeAnswered() || there.canBeAnswered() {
+			t.Error("one vouch is enough")
 		}
-		c.vouched = new(reply.Vouched) // as at a node that has heard of neither
-		clear(c.latest)
-		if c.commit(); !saver.canBeAnswered() || c.tip.Header.Base() != saved {
-			t.Errorf("the base is %d, and %d is vouched for, want %d", c.tip.Header.Base(), c.vouched.Size, saved)
+		c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(1, saved)})
+		if !saver.canBeAnswered() || !there.canBeAnswered() || len(c.proposed)+len(c.tickets) > 0 {
+			t.Error("they wait for more than vouches")
 		}
 	})
 }
 
-func TestASaveTakesOneEpochOnAQuietCluster(t *testing.T) {
+func TestAReadThatWaitsForVouchesHoldsUpNoOtherOfItsSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBusyScene(t, 0)
-		time.Sleep(2 * quietAfter)
-		if c.save(0).neededSize() != c.tip.Size() || len(c.proposed) > 0 {
-			t.Error("it has no receipt yet")
+		c.save(3)
+		c.readPath(4, "f")
+		if s := c.read(4); !s.canBeAnswered() || s.wantedSize() <= s.reach() {
+			t.Errorf("it needs %d and %d, and reaches %d", s.neededSize(), s.wantedSize(), s.reach())
 		}
 	})
 }
 
-func TestASaveGetsItsReceiptThoughNoVouchComes(t *testing.T) {
+func TestASaveThatIsSentAgainGetsAnotherTicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBusyScene(t, 0)
 		saver := c.save(3)
-		time.Sleep(2 * vouchTimeout)
+		saver.receipts = nil // as in a new session
 		c.scheduleVouchers(time.Now())
 		if c.commit(); saver.neededSize() == 0 {
 			t.Error("it has none")
+		}
+	})
+}
+
+// Its epoch may be used to look at it again, for about a period of retention.
+func TestNoReadIsAnsweredFromAStateThatWasLeftLongAgo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		old := c.tip.Size()
+		if c.read(3).neededSize() >= old {
+			t.Fatal("a read waits for an empty epoch")
+		}
+		time.Sleep(outdatedAfter)
+		if s := c.read(4); s.neededSize() < old {
+			t.Errorf("a read may be answered from size %d, and %d is old", s.neededSize(), old)
 		}
 	})
 }

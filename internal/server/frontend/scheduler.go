@@ -116,7 +116,7 @@ func (f *Frontend) sample(now time.Time) {
 	f.adjustPace(now)
 	f.ordering.Store(int64(f.lastItemTook))
 	f.vouchLag.Store(int64(f.delay.excess(now)))
-	f.Ledger.History.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
+	f.Ledger.History.Hold(f.past[0].vouched) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].due {
 		f.silence, f.advanced = f.silence*99/100, now
 	}
@@ -220,11 +220,11 @@ func (f *Frontend) scheduleVouchers(now time.Time) {
 	}
 	jobsWait := f.lacksVouchers && f.expectsListeners(now)
 	for s := range f.waiting {
-		s.reticket(now)
+		s.reticket()
 		isOnItsOwn := f.lacksVouchers && !s.isActive() && (s.job == nil || !jobsWait)
 		noVouchIsDue := s.reach() >= f.due
 		if s.noVouches || noVouchIsDue || isOnItsOwn {
-			s.soloTo = s.neededSize()
+			s.soloTo = s.wantedSize()
 		}
 		if s.replyDue() {
 			s.wakeUp()
@@ -304,8 +304,8 @@ func (f *Frontend) loseOnePatience(now time.Time) {
 		return
 	}
 	for s := range f.waiting {
-		if !s.shouldReplay() && s.neededSize() > s.reach() && now.Sub(s.waitingSince) > vouchTimeout {
-			f.loner, s.soloTo = s, s.neededSize()
+		if !s.shouldReplay() && s.wantedSize() > s.reach() && now.Sub(s.waitingSince) > vouchTimeout {
+			f.loner, s.soloTo = s, s.wantedSize()
 			s.wakeUp()
 			return
 		}

@@ -160,22 +160,6 @@ func (f *Frontend) ReceiveVouch(w VouchMsg) {
 	}
 }
 
-// recordOrderedVouch takes one that has come through the log, and that its proposer has checked.
-func (f *Frontend) recordOrderedVouch(v format.Vouch, now time.Time) {
-	user, counts := voucherOf(f.tip.State.Policy, v.Device)
-	old := f.latest[user]
-	if !counts || v.Size <= f.vouched.Size || old != nil && old.Size >= v.Size {
-		return
-	}
-	w := VouchMsg{Vouch: v}
-	if old != nil { // the log does not say that its device is still active
-		w.ActiveMs = uint32(max(old.activeUntil.Sub(now).Milliseconds(), 0))
-		w.Priority = old.Priority
-		w.Node = old.Node
-	}
-	f.recordVouch(w, now)
-}
-
 // isSigned reports whether an enrolled device has vouched so for an epoch that the ledger has.
 func (f *Frontend) isSigned(v *format.Vouch) bool {
 	d := f.Ledger.History.Tip().State.Policy.Device(v.Device)

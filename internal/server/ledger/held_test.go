@@ -56,9 +56,9 @@ func TestAReadIsAnsweredFromABaseThatHasLeftMemory(t *testing.T) {
 	}
 }
 
-// readAt returns the reply to a read whose epoch is its own base, for a client that has accepted that.
+// readAt returns the reply to a read whose ticket ends the history of a size, for a client that has accepted that.
 func (s *story) readAt(size uint64, queries ...format.Query) []byte {
-	read, receipt := &reply.Read{Queries: queries}, &reply.Receipt{Base: size}
+	read, receipt := &reply.Read{Queries: queries}, new(reply.Receipt)
 	read.Epoch, receipt.Epoch = size-1, size-1
 	plan := reply.Plan{Reads: []*reply.Read{read}, Receipts: []*reply.Receipt{receipt}, Builder: reply.NewProofBuilder()}
 	defer plan.Builder.Release()

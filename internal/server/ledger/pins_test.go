@@ -13,9 +13,9 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
-	"forkguard.dev/forkguard/internal/server/ledger/apply"
 	"forkguard.dev/forkguard/internal/server/ledger/archive"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
@@ -161,19 +161,32 @@ func TestAnItemFromBeforePinsGivesTheHeaderThatItDid(t *testing.T) {
 	}
 }
 
-func TestABaseIsNeverFarBehindOrExpired(t *testing.T) {
+// Clients may have seen the headers that an earlier version made of the same items.
+func TestAnItemFromBeforeListsGivesTheLagThatItDid(t *testing.T) {
 	s := newStory(t)
-	s.Base = 0
-	for range apply.MaxLag + 10 {
-		if e := s.Order(nil); e.Header.Lag > apply.MaxLag {
-			t.Fatalf("the base is %d epochs behind", e.Header.Lag)
+	s.Base = 1
+	for size := uint64(2); size < 530; size++ {
+		if h := s.Order(nil).Header; h.Listing || h.Lag != (size-1)%513 {
+			t.Fatalf("at size %d the lag is %d", size, h.Lag)
 		}
 	}
-	horizon := s.Size() - 1
-	if s.History.Tip().Header.Base() >= horizon {
-		t.Fatal("the base has risen for no reason")
+	s.Base = s.Size() - 2
+	if h := s.Order(nil).Header; h.Lag != 3 {
+		t.Errorf("after the base has risen the lag is %d", h.Lag)
 	}
-	if s.Limit(epoch.Limits{Horizon: horizon}); s.History.Tip().Header.Base() < horizon {
-		t.Error("reads are answered from a state that has expired")
+	s.Base = 0
+	first := s.Order(nil).Header
+	s.Base = 1
+	if next := s.Order(nil).Header; !first.Listing || first.Lag > 0 || !next.Listing {
+		t.Error("a new item does not begin the lists, or an old one ends them")
+	}
+}
+
+func TestNoReadNeedsAStateFarBehindItsTicket(t *testing.T) {
+	s := newStory(t)
+	s.idle(reply.MaxLag + 10)
+	read := &reply.Read{Queries: []format.Query{{}}}
+	if read.Epoch = s.Size() - 1; s.Replier.Need(read, 1) != read.Epoch-reply.MaxLag {
+		t.Errorf("its ticket is in epoch %d, and it needs the size %d", read.Epoch, s.Replier.Need(read, 1))
 	}
 }

@@ -260,9 +260,9 @@ func TestAHeadThatWasOnlyShownOutlivesItsHeader(t *testing.T) {
 	read := func(s *fixture.Server, c *verify.Client, nonce byte) {
 		op := &c.ReadSigner([16]byte{nonce}, []format.Query{{}})()[0]
 		c.Expect(0, op)
-		s.Base = s.Size()
+		before := s.Size()
 		s.OrderOps(op)
-		fixture.Must(c.Accept(s.Answer(c, nil, s.Base, map[uint64]*verify.Op{0: op})))
+		fixture.Must(c.Accept(s.Answer(c, nil, before, map[uint64]*verify.Op{0: op})))
 	}
 	read(s, away, 1)
 	read(other, forked, 2)

@@ -53,7 +53,7 @@ func TestOnlyANodeUpgradesAnOldLedger(t *testing.T) {
 		}
 		s.Options.Upgrade = true
 		s.Restart()
-		if version := s.Version(); version != 10 {
+		if version := s.Version(); version != store.Version {
 			t.Errorf("it is still of version %d", version)
 		}
 	}

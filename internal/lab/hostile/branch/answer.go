@@ -41,11 +41,11 @@ func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
 	if s.Op == format.OpRead {
 		replies, last := b.giveReceipt(c, r)
 		last.Reads = []proof.ReadReceipt{{ID: r.ID, Epoch: last.Receipt.Epoch}}
-		last.Witness = Answers(&h.At(h.Tip().Header.Base()).State, s.Queries)
+		last.Witness = Answers(&h.At(c.Size).State, s.Queries)
 		return replies
 	}
 	if s.Counter > h.Tip().State.Counter(new(merkle.Walk), s.Device) {
-		h.Add(Draft{Counted: []format.Counted{{Structure: *s}}, Tickets: Random(), KeepsBase: true})
+		h.Add(Draft{Counted: []format.Counted{{Structure: *s}}, Tickets: Random()})
 		b.grants = append(b.grants, r.Grants...)
 	}
 	for number, n := range h.Backward() {
@@ -64,7 +64,7 @@ func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
 func (b *Branch) Release(s *format.Structure) {
 	b.Use(func(h *History) {
 		if releases := h.releaseBy(s); releases != nil {
-			h.Add(Draft{Releases: releases, Tickets: Random(), KeepsBase: true})
+			h.Add(Draft{Releases: releases, Tickets: Random()})
 		}
 	})
 }
@@ -112,6 +112,7 @@ func (b *Branch) giveReceipt(c *Cursor, r *wire.Request) (replies []*wire.Reply,
 	h, s := &b.history, &r.Structure
 	var accepted uint64
 	if b.Lie != nil {
+		r.Late = r.Late || c.NoVouches
 		accepted = b.Lie(h, r)
 	}
 	if accepted == 0 {
@@ -122,6 +123,9 @@ func (b *Branch) giveReceipt(c *Cursor, r *wire.Request) (replies []*wire.Reply,
 		h.Add(draft)
 	}
 	replies, last = b.advance(c, cmp.Or(accepted, h.Size()), s.Op != format.OpRead)
+	for _, e := range h.epochs[c.Size:c.Newest] {
+		last.Reopened = append(last.Reopened, e.Header.Summary())
+	}
 	for _, e := range h.epochs[c.Newest:] {
 		last.Summaries = append(last.Summaries, e.Header.Summary())
 	}
@@ -131,9 +135,6 @@ func (b *Branch) giveReceipt(c *Cursor, r *wire.Request) (replies []*wire.Reply,
 	if c.Size < h.Size() {
 		last.Headers = []format.Header{*tip}
 		last.Receipt.Signature = b.checkpoint(h.Size()).Signature
-	}
-	if tip.Base() < c.Size {
-		last.OldHeaders = []proof.HeaderProof{h.past(tip.Base()-1, c.Size)}
 	}
 	return replies, last
 }

@@ -14,9 +14,9 @@ import (
 )
 
 // The servers act alone, and have destroyed the block of a file that is still in the tree. Bob has been
-// away for a retention period, and they answer his read from the base that he left at.
+// away for a retention period, and they answer his read from the state that he left at.
 func TestALiveFileThatWasDestroyedIsNotCalledExpired(t *testing.T) {
-	for name, oldBase := range map[string]bool{"control": false, "an old base": true} {
+	for name, oldState := range map[string]bool{"control": false, "an old state": true} {
 		faketime.Run(t, name, func(t *testing.T) {
 			w := newWorld(t, "bob")
 			w.command("founder", func(ctx context.Context, c *client.Client) {
@@ -25,18 +25,21 @@ func TestALiveFileThatWasDestroyedIsNotCalledExpired(t *testing.T) {
 			})
 			w.command("bob", func(ctx context.Context, c *client.Client) { fx.Must(c.Stat(ctx, "/")) })
 			w.Use(func(h *History) {
-				w.Horizon = h.Add(Draft{Tickets: Random(), KeepsBase: true}).Header.Size()
+				w.Horizon = h.Add(Draft{Tickets: Random()}).Header.Size()
 				w.Marks = w.backdate(h.Head())
 			})
 			time.Sleep(1200 * time.Millisecond)
 			w.blocks.Clear()
 			w.main.intercept(func(conn *wire.Conn, r *wire.Request) bool {
-				if !oldBase || r.Structure.Op != format.OpRead || r.Late {
+				if !oldState || r.Structure.Op != format.OpRead || r.Late {
 					return true
 				}
 				var reply *wire.Reply
 				w.Use(func(*History) { // All of it is true.
-					w.Lie = keepBase
+					w.Lie = func(h *History, r *wire.Request) (accepted uint64) {
+						h.Add(TicketFor(&r.Structure))
+						return w.Horizon - 1
+					}
 					_, reply = w.giveReceipt(&Cursor{Size: r.Structure.View.Size}, r)
 					w.Lie = nil
 				})
@@ -50,10 +53,4 @@ func TestALiveFileThatWasDestroyedIsNotCalledExpired(t *testing.T) {
 			})
 		})
 	}
-}
-
-func keepBase(h *History, r *wire.Request) (accepted uint64) {
-	draft := TicketFor(&r.Structure)
-	draft.KeepsBase = true
-	return h.Add(draft).Header.Base()
 }

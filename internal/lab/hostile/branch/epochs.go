@@ -19,8 +19,6 @@ type Draft struct {
 	Tickets  format.Hash
 	// Owners are the devices for which the tickets pin the new head.
 	Owners []format.DeviceID
-	// KeepsBase leaves the base where it was. Otherwise the epoch is its own.
-	KeepsBase bool
 	// Falsify, if set, changes the finished epoch. The header then gets the hashes of its state and structures.
 	Falsify func(*Epoch)
 }
@@ -66,9 +64,6 @@ func (h *History) Add(d Draft) *Epoch {
 		apply.Release(&d.Releases[i]) // that of a revoked device is left out
 	}
 	ending := state.Ending{Tickets: d.Tickets}
-	if !d.KeepsBase {
-		ending.Base = h.Size() + 1
-	}
 	e.pins = h.settlePins(&ending, apply.Tally)
 	for _, owner := range d.Owners {
 		if !owner.IsJob() {
@@ -81,6 +76,10 @@ func (h *History) Add(d Draft) *Epoch {
 	if d.Falsify != nil {
 		d.Falsify(e)
 		e.rehash()
+		e.isFalse = true
+	}
+	if h.EmptiesLists && e.Header.Touches != format.TouchesAll {
+		e.Header.Touches = ""
 	}
 	h.push(e)
 	return e
@@ -127,9 +126,18 @@ func (e *Epoch) rehash() {
 	h.Seen = s.Tally.Seen.Hash()
 }
 
-// Order adds a true epoch that is its own base, and pins nothing.
+// Order adds a true epoch that pins nothing.
 func (h *History) Order(tickets format.Hash, counted ...format.Counted) *Epoch {
 	return h.Add(Draft{Tickets: tickets, Counted: counted})
+}
+
+// TrueSize returns that of the history without the false epochs at its end.
+func (h *History) TrueSize() uint64 {
+	size := h.Size()
+	for h.At(size).isFalse {
+		size--
+	}
+	return size
 }
 
 // Copy adds an epoch of a real cluster, and reports whether that gave its header.

@@ -23,6 +23,7 @@ type Epoch struct {
 	PinChanges format.PinChanges
 	State      state.State // after it
 
+	isFalse   bool
 	pins      []pin // those that last beyond it, its own included
 	list      format.MerkleList
 	witnessed sync.Once
@@ -31,6 +32,8 @@ type Epoch struct {
 
 // A History is a list of epochs. It is not safe for concurrent use.
 type History struct {
+	// EmptiesLists has each new epoch say that it has changed no path.
+	EmptiesLists bool
 	// DropsPins has each new epoch drop them all.
 	DropsPins bool
 

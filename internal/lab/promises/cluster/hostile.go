@@ -28,8 +28,8 @@ var attacks = []string{
 	"withhold-seals+fork", "fork", "rollback", "reorder", "quick-hide", "corrupt", "drop", "freeze", "merge",
 	"stale-read", "stale-file", "fork+withhold-seals", "pad", "copy", "straddle", "replay", "fake-ack", "absent",
 	"alter-block", "alter-entry", "refuse", "void", "quick-rejoin", "quick-unsigned", "fork-node-crash",
-	"fork-client-crash", "withhold-seals+quick-hide", "withhold-seals+pin-drop", "withhold-seals+pad", "base-falls",
-	"base-false", "leaf-gap", "receipt-other", "early-ack", "pin-false", "seen-false", "release-forged", "release-foreign",
+	"fork-client-crash", "withhold-seals+quick-hide", "withhold-seals+pin-drop", "withhold-seals+pad", "list-ignored",
+	"list-withheld", "list-cut", "list-false", "state-false", "leaf-gap", "receipt-other", "early-ack", "pin-false", "seen-false", "release-forged", "release-foreign",
 }
 
 // These strike only a victim who writes.

@@ -45,16 +45,16 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 		return nil
 	}
 	var (
-		made    []*epoch.Epoch
-		pinning = wr.history.Tip().Header.Pinning || slices.ContainsFunc(items, func(it epoch.Item) bool { return !it.BeforePins })
-		b       = wr.begin(wr.history.Tip(), nil, pinning)
-		began   = time.Now()
-		used    usage
+		made  []*epoch.Epoch
+		form  = formAfter(&wr.history.Tip().Header, items)
+		b     = wr.begin(wr.history.Tip(), nil, form)
+		began = time.Now()
+		used  usage
 	)
 	limits, ages := wr.history.LimitsAndAges()
 	beginNext := func() {
 		made = append(made, b.end(nil, 0))
-		b = wr.begin(made[len(made)-1], made, pinning)
+		b = wr.begin(made[len(made)-1], made, form)
 	}
 	b.prepare(items)
 	for i := range items {
@@ -116,19 +116,19 @@ func (wr *Writer) BetweenEntries(do func(owners epoch.PinTable)) {
 // epochBuilder is an epoch in the making.
 type epochBuilder struct {
 	*epoch.Epoch
-	writer  *Writer
-	before  *epoch.Epoch
-	pinning bool // the form of its header
-	walk    merkle.Walk
-	apply   *state.EpochBuilder
-	cost    int // of its structures
-	stray   int // about how many bytes the walk has seen for structures that were left out
+	writer *Writer
+	before *epoch.Epoch
+	form   headerForm
+	walk   merkle.Walk
+	apply  *state.EpochBuilder
+	cost   int // of its structures
+	stray  int // about how many bytes the walk has seen for structures that were left out
 }
 
 // begin starts the epoch after before. unpublished are those up to it that the
 // ledger does not hold yet.
-func (wr *Writer) begin(before *epoch.Epoch, unpublished []*epoch.Epoch, pinning bool) *epochBuilder {
-	b := &epochBuilder{Epoch: new(epoch.Epoch), writer: wr, before: before, pinning: pinning}
+func (wr *Writer) begin(before *epoch.Epoch, unpublished []*epoch.Epoch, form headerForm) *epochBuilder {
+	b := &epochBuilder{Epoch: new(epoch.Epoch), writer: wr, before: before, form: form}
 	b.walk.Record()
 	b.apply = before.State.Begin(&b.walk, &before.Header, func() format.Head {
 		line := wr.history.Frontier(before.Size() - uint64(len(unpublished)))
@@ -227,7 +227,7 @@ func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
 		version = tree.Tries.Commit(&b.walk, [2]*merkle.Node{b.apply.Files, b.apply.Registry}, lanesFor(e.Weight))
 	}
 	ending := awaitEnding()
-	if b.pinning {
+	if b.form != beforePins {
 		e.Header, e.List = b.apply.End(ending)
 	} else {
 		e.Header, e.List = b.apply.EndAs(&format.Header{Tickets: e.Tickets.Root()}, &e.Pins)

@@ -18,8 +18,8 @@ import (
 // which costs 36 bytes. Dropping it would raise a false alarm.
 
 const (
-	// MaxLag is how far a base may be behind its epoch. A reply has a summary of each epoch between the two.
-	MaxLag = 512
+	// maxLag is how far a base could be behind its epoch, before there were touch lists.
+	maxLag = 512
 	// releaseCost is more than a release adds to a replay, with the proof of its view.
 	releaseCost = 1 << 10
 	// roomForPins is the least by which a device's list grows.
@@ -126,14 +126,17 @@ func (b *epochBuilder) release(r *format.Release) {
 func (b *epochBuilder) prepareEnding(items []epoch.Item, horizon uint64) func() state.Ending {
 	var ending state.Ending
 	awaitPins := b.inLane(func() {
-		ending.Base = b.takeTickets(items, horizon)
+		b.takeTickets(items)
 		ending.Tickets = b.Tickets.Root()
-		if b.pinning {
+		if b.form == beforeLists {
+			ending.Base = b.oldBase(items, horizon)
+		}
+		if b.form != beforePins {
 			ending.Adds, ending.Drops = b.writer.owners.advance(b.before, b.apply, b.Pinned)
 		}
 	})
 	awaitHashes := b.inLane(func() {
-		if b.pinning {
+		if b.form != beforePins {
 			b.apply.Vector.Hash() // the pages keep their hashes
 			b.apply.Tally.Seen.Hash()
 		}
@@ -145,24 +148,49 @@ func (b *epochBuilder) prepareEnding(items []epoch.Item, horizon uint64) func() 
 	}
 }
 
-// takeTickets notes what the items say of their tickets, and returns the epoch's base.
-// That never stays before the horizon, where no node would have its state.
-func (b *epochBuilder) takeTickets(items []epoch.Item, horizon uint64) (base uint64) {
-	base = b.before.Header.Base()
+// takeTickets notes what the items say of their tickets.
+func (b *epochBuilder) takeTickets(items []epoch.Item) {
 	roots := make([]format.Hash, len(items))
 	for i := range items {
 		item := &items[i]
 		roots[i] = item.Tickets
-		base = max(base, item.Base)
 		b.Pinned = append(b.Pinned, item.Pinned...)
-		b.Vouches = append(b.Vouches, item.Vouches...)
 		if len(item.Entries) > 0 || item.Late {
 			b.Proposers = append(b.Proposers, item.Node)
 		}
 	}
 	b.Tickets = format.NewMerkleList(roots)
-	if base < horizon || base+MaxLag <= b.before.Size() {
-		return epoch.OwnBase
+}
+
+// oldBase returns the base that a version from before touch lists gave the epoch.
+func (b *epochBuilder) oldBase(items []epoch.Item, horizon uint64) uint64 {
+	base := b.before.Size() - b.before.Header.Lag
+	for i := range items {
+		base = max(base, items[i].Base)
+	}
+	if base < horizon || base+maxLag <= b.before.Size() {
+		return b.before.Size() + 1
 	}
 	return base
+}
+
+// A headerForm is one of those that versions have given their headers, oldest first.
+type headerForm uint8
+
+const (
+	beforePins headerForm = iota
+	beforeLists
+	withLists
+)
+
+// formAfter returns the form of the epochs that some items make. A history never returns to an older one.
+func formAfter(last *format.Header, items []epoch.Item) headerForm {
+	hasLists := func(it epoch.Item) bool { return !it.BeforePins && !it.BeforeLists }
+	switch {
+	case last.Listing || slices.ContainsFunc(items, hasLists):
+		return withLists
+	case last.Pinning || slices.ContainsFunc(items, func(it epoch.Item) bool { return !it.BeforePins }):
+		return beforeLists
+	}
+	return beforePins
 }

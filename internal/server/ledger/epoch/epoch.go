@@ -27,7 +27,6 @@ type Epoch struct {
 	Proposers []format.NodeID   // those at which something of its entry waits for vouches
 	PinCount  int               // of the heads in its tally
 	Pinned    []format.DeviceID // those with tickets in it, perhaps several times each
-	Vouches   []format.Vouch    // that came with its entry
 	Costs     []int             // of each of Counted
 	Bytes     []int             // about what each of Counted adds to a replay, with its witness
 	TreeBytes int               // the memory that this state and the recent ones take
@@ -36,7 +35,7 @@ type Epoch struct {
 	Took time.Duration
 
 	Version    *triestore.Version // of State
-	Summary    format.Summary     // of a header that has one
+	Summary    format.Summary     // with its list
 	KeptTally  *format.Tally      // in some of those whose states have left memory
 	Raised     []format.Slot
 	Amendments []format.Amendment // that applied in it; set only when it is made

@@ -16,19 +16,16 @@ type Item struct {
 
 	Pinned   []format.DeviceID // those whose tickets are in the list
 	Releases []format.Release  // whose signatures and views the proposer has checked
-	// Base is a size to which the base rises, or OwnBase. Vouches, if any, let every node serve it.
-	Base    uint64
-	Vouches []format.Vouch
-	Late    bool // a read waits for this epoch to be vouched for; only a hint
+	Late     bool              // a read waits for this epoch to be vouched for; only a hint
 
 	Cooling *Cooling
 
 	// BeforePins marks an item that an earlier version wrote. Clients may have seen the header that it made of it.
 	BeforePins bool
+	// BeforeLists does so for a later version, whose headers had a Lag. Base is the size to which that item raised the base.
+	BeforeLists bool
+	Base        uint64
 }
-
-// OwnBase makes an epoch its own base, though nobody has vouched for it yet.
-const OwnBase = format.MaxHistory
 
 func (it *Item) Code(c *codec.Coder) {
 	it.Tickets.Code(c)
@@ -55,8 +52,12 @@ func (it *Item) Code(c *codec.Coder) {
 	}
 	codec.Each(c, &it.Pinned, format.MaxDevices, codec.Uint[format.DeviceID])
 	codec.List(c, &it.Releases, format.MaxReleases)
-	codec.Uint(c, &it.Base)
-	codec.List(c, &it.Vouches, format.MaxVouchers)
+	hasLists := !it.BeforeLists
+	if c.Mark(&hasLists); !hasLists {
+		it.BeforeLists = true
+		codec.Uint(c, &it.Base)
+		codec.List(c, new([]format.Vouch), format.MaxVouchers)
+	}
 	c.Bool(&it.Late)
 	if c.More(it.Cooling != nil) {
 		codec.Option(c, &it.Cooling)

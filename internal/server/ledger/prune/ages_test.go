@@ -51,7 +51,7 @@ func TestBackdatedMarksExpireOnlyWhatAMajorityFindsOld(t *testing.T) {
 	}
 }
 
-// Seals date later epochs, but reads are still answered at the base.
+// Seals date later epochs. A view holds its ticket, so none that is older has been taken since its epoch was new.
 func TestAStateThatWasLatelyGivenOutAsThePresentDoesNotExpire(t *testing.T) {
 	team := fx.NewTeam(0)
 	s := team.Server()
@@ -65,11 +65,12 @@ func TestAStateThatWasLatelyGivenOutAsThePresentDoesNotExpire(t *testing.T) {
 	settings.Retention = 3600
 	count(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(team.Policy, 0, format.Edits{Settings: &settings})})
 	seal := format.Structure{Op: format.OpSeal, SealedAt: 1}
-	present := count(seal).Header.Base()
-	s.Base = 0
+	present := count(seal).Size()
 	for range 4 {
 		count(seal)
 	}
+	old := s.Size()
+	count(seal)
 	horizonOnceOld := func(size uint64) uint64 {
 		s.Vote(epoch.AgeVote{Old: size, Date: 900})
 		nothing := func() error { return nil }
@@ -78,13 +79,10 @@ func TestAStateThatWasLatelyGivenOutAsThePresentDoesNotExpire(t *testing.T) {
 		}
 		return fx.Must(s.Pruner.FindHorizon(time.Now(), nothing)).Horizon
 	}
-	old := s.Size()
-	s.Base = epoch.OwnBase
-	raised := count(seal).Size()
-	if horizon := horizonOnceOld(old); horizon != present {
-		t.Errorf("the horizon is %d, and reads were answered at %d until less than a period ago", horizon, present)
+	if horizon := horizonOnceOld(present); horizon == 0 || horizon > present {
+		t.Errorf("the horizon is %d, and a view of size %d was taken less than a period ago", horizon, present)
 	}
-	if horizon := horizonOnceOld(raised); horizon != old {
-		t.Errorf("a period after the base has risen, the horizon is %d and not %d", horizon, old)
+	if horizon := horizonOnceOld(s.Size()); horizon != old {
+		t.Errorf("a period later, the horizon is %d and not %d", horizon, old)
 	}
 }

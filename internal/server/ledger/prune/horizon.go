@@ -23,26 +23,16 @@ const maxAttestationWeight = 16
 // FindHorizon returns the latest horizon that the structures on disk prove at a
 // time. The limits are zero if that is no later than the present one. Whatever
 // dates they bear, it looks only at epochs that a majority of the nodes find old.
-//
-// A state's period begins when it is last given out as the present. Reads and seals make epochs
-// and leave the base where it is, so the horizon does not pass the base of the last old epoch.
 func (pr *Pruner) FindHorizon(now time.Time, pace func() error) (epoch.Limits, error) {
 	horizon, policy := pr.history.Horizon(), pr.history.Tip().State.Policy
 	old, _ := pr.history.AgreedAge()
 	if old <= horizon {
 		return epoch.Limits{}, nil
 	}
-	last, err := pr.past.Header(old - 1)
-	if errors.Is(err, store.ErrLost) {
-		return epoch.Limits{}, nil // a later epoch will do
-	} else if err != nil {
-		return epoch.Limits{}, err
-	}
-	ceiling := last.Base()
 	var marks []*format.Structure
 	best := map[format.UserID]*format.Structure{}
 	// No view is later than its epoch, so earlier epochs cannot do better.
-	err = pr.eachCountedBackward(epoch.Span{From: horizon + 1, To: old}, pace, func(counted []format.Counted) (least uint64) {
+	err := pr.eachCountedBackward(epoch.Span{From: horizon + 1, To: old}, pace, func(counted []format.Counted) (least uint64) {
 		for i := range counted {
 			s := &counted[i].Structure
 			if s.AcceptedSize() <= horizon || epoch.Weight(s) > maxAttestationWeight || !policy.AttestsAge(s, now) {
@@ -55,11 +45,11 @@ func (pr *Pruner) FindHorizon(now time.Time, pace func() error) (epoch.Limits, e
 			if enough == nil {
 				continue
 			}
-			if reached := min(enough[len(enough)-1].AcceptedSize(), ceiling); reached > horizon {
+			if reached := min(enough[len(enough)-1].AcceptedSize(), old); reached > horizon {
 				marks, horizon = enough, reached
 			}
 		}
-		if horizon >= ceiling {
+		if horizon >= old {
 			return old
 		}
 		return horizon + 1

@@ -28,23 +28,19 @@ type Cursor struct {
 	// TakesBareCounter means that it goes on from its device's counter even if the structure with that is lost.
 	TakesBareCounter bool
 
+	hasLists        bool          // of all epochs from its accepted head to its newest
 	vectorIsPinning bool          // that size has been found to be from after pins began
 	vectorHeader    format.Header // the last that was looked up for that size
 }
 
-// A Receipt is one of a device's tickets, with the base of its epoch. It has yet to be signed.
+// A Receipt is one of a device's tickets. It has yet to be signed.
 type Receipt struct {
 	proof.Receipt
-	Base uint64
+	PolicySince uint64 // the first size with its epoch's policy. It is of use only to a client that has accepted that
 }
 
-// Answers reports whether the state at the receipt's base is fresh enough for a read.
-func (r *Receipt) Answers(read *Read) bool {
-	if read.Late {
-		return read.Epoch < r.Base
-	}
-	return read.Epoch <= r.Epoch
-}
+// Size returns that of the history which ends with the ticket.
+func (r *Receipt) Size() uint64 { return r.Epoch + 1 }
 
 // Vouched is a size of the history, and enough vouches for it or for larger ones. A head that the client trusts needs none.
 type Vouched struct {
@@ -57,7 +53,8 @@ type Read struct {
 	proof.ReadReceipt
 	Queries []format.Query
 	Hash    format.Hash // of its structure
-	Late    bool        // it needs a state beyond its ticket
+	Late    bool        // it needs a state that holds its ticket
+	Need    uint64      // a size from which on every state may answer it: see Replier.Need
 
 	// Set by Reply.
 	Answered bool
@@ -72,8 +69,10 @@ type Save struct {
 
 // A Plan says how far a reply goes, and what it may answer.
 type Plan struct {
-	Jump     *Vouched // nil, or beyond the cursor
-	ReplayTo uint64   // a reply may stop short of this if it grows large
+	Jump *Vouched // nil, or beyond the cursor
+	// KeepsFrom, unless 0, says that the jump is only for the reads. It is left out if the client's own state has this size or more, and answers them.
+	KeepsFrom uint64
+	ReplayTo  uint64 // a reply may stop short of this if it grows large
 	// Receipts are in order, and none is before the client's own. The last one that the new head allows is used.
 	Receipts []*Receipt
 	Reads    []*Read
@@ -110,14 +109,16 @@ func (rp *Replier) Reply(c *Cursor, plan Plan) (*proof.Reply, error) {
 	defer plan.Builder.Clear() // a client that is slow to read must not keep old states alive
 	c.NewestSize = max(c.NewestSize, c.Size)
 	b := replyBuilder{db: rp.db, history: rp.history, past: rp.past, tallyDeltas: &rp.tallyDeltas, Reply: new(proof.Reply), old: *c, jumped: c.Size}
-	if plan.Jump != nil {
+	if plan.Jump != nil && plan.KeepsFrom > 0 && b.mayKeepState(&plan) {
+		b.keptFor = plan.Jump.Size
+	} else if plan.Jump != nil {
 		b.jumped, b.Reply.Vouches = plan.Jump.Size, plan.Jump.Vouches
 	}
 	if limits := rp.history.Limits(); b.jumped < limits.Horizon { // there is nothing older to replay
 		b.jumped, b.Reply.Vouches, b.Attestations = limits.Horizon, nil, limits.Attestations
 	}
 	err := b.replay(plan.ReplayTo)
-	b.chooseReceipt(plan.Receipts)
+	b.receipt = b.receiptAt(b.size(), plan.Receipts)
 	err = cmp.Or(err, b.saves(plan.Saves), b.amendments())
 	if len(b.Reply.Vouches) > 0 && rp.overfill(b.Reply.Amendments) { // replaying brings them a few at a time
 		plan.ReplayTo = max(plan.ReplayTo, plan.Jump.Size)
@@ -166,6 +167,7 @@ type replyBuilder struct {
 
 	old         Cursor
 	jumped      uint64   // the size after the jump
+	keptFor     uint64   // the size that it has not jumped to, because no read would have another answer there
 	named       []uint64 // the epochs that answers refer to
 	wantVector  bool
 	receipt     *Receipt // that answers may rest on, or nil
@@ -180,17 +182,18 @@ func (b *replyBuilder) replay(to uint64) (err error) {
 	return err
 }
 
-// chooseReceipt finds the last one whose base the client will have accepted, under the policy that it will have.
-func (b *replyBuilder) chooseReceipt(receipts []*Receipt) {
+// receiptAt returns the last one that is of use to a client which has accepted some size, or nil.
+func (b *replyBuilder) receiptAt(size uint64, receipts []*Receipt) *Receipt {
 	for _, r := range slices.Backward(receipts) {
-		if r.Base > b.size() {
+		if r.PolicySince > size {
 			continue
 		}
-		if policy := b.history.Tip().State.Policy; policy.NumberAt(r.Base) == policy.NumberAt(b.size()) && r.Base >= b.history.Horizon() {
-			b.receipt = r
+		if policy := b.history.Tip().State.Policy; policy.NumberAt(r.Size()) == policy.NumberAt(size) && r.Size() >= b.history.Horizon() {
+			return r
 		}
-		return
+		break
 	}
+	return nil
 }
 
 // addReceipt adds the one that the answers rest on, unless the client has it.
@@ -220,7 +223,7 @@ func (b *replyBuilder) saves(saves []Save) error {
 		}
 		isPlain := n.Structure.IsPlainSeal()
 		if !isPlain {
-			if b.receipt == nil || e.Size() > b.receipt.Base {
+			if b.receipt == nil || e.Size() > b.receipt.Size() {
 				return nil
 			}
 			b.usesReceipt = true
@@ -263,24 +266,25 @@ func (b *replyBuilder) headRegistry(builder *ProofBuilder) error {
 	return builder.walk.Err()
 }
 
-// reads answers as many as there is room for, from the state at the receipt's base.
+// reads answers as many as there is room for, from the accepted state, or from the receipt's if that is earlier.
 func (b *replyBuilder) reads(plan *Plan) error {
 	room := readsCost - ReplySize(b.Reply)
-	if b.receipt == nil || room <= 0 || !slices.ContainsFunc(plan.Reads, b.receipt.Answers) {
+	if b.receipt == nil || room <= 0 || !slices.ContainsFunc(plan.Reads, b.answers) {
 		return nil
 	}
-	v, err := b.past.View(b.receipt.Base)
+	shown := min(b.size(), b.receipt.Size())
+	v, err := b.past.View(shown)
 	if err != nil {
 		return err
 	}
 	b.usesReceipt = true
-	b.named = append(b.named, b.receipt.Base-1)
+	b.named = append(b.named, shown-1)
 	w, lookups := &plan.Builder.walk, 0
 	for _, r := range plan.Reads {
 		if w.Cost() >= room || lookups >= proof.MaxAnswers/2 {
 			break
 		}
-		if !b.receipt.Answers(r) {
+		if !b.answers(r) {
 			continue
 		}
 		lookups += 1 + Cost(r.Queries)

@@ -55,8 +55,12 @@ func (b *replyBuilder) window(c *Cursor, plan *Plan) (err error) {
 		c.TallySize = b.size()
 	}
 	c.NewestSize = max(b.old.NewestSize, b.size(), c.ReceiptSize)
-	builder.summaries, err = b.history.AppendSummaries(builder.summaries[:0], max(b.old.NewestSize, c.TallySize), c.NewestSize)
+	builder.summaries, err = b.history.AppendSummaries(builder.summaries[:0], max(b.old.NewestSize, c.TallySize), c.NewestSize, b.size())
 	b.Summaries = builder.summaries
+	if err == nil && !c.hasLists && len(b.Reads) > 0 {
+		b.Reopened, err = b.history.AppendSummaries(nil, b.size(), b.old.NewestSize, 0)
+		c.hasLists = true
+	}
 	return err
 }
 

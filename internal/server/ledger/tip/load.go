@@ -68,8 +68,9 @@ func (hist *History) StartAt(tip *epoch.Epoch, t *store.Target) error {
 		}
 		hist.subtrees = append(hist.subtrees, row)
 	}
-	if tip.Header.Pinning {
-		tip.Summary = tip.Header.Summary()
+	tip.Summary = tip.Header.Summary()
+	if tip.Summary.Leaf() != hist.subtree(0, tip.Header.Number) {
+		return errors.New("the last header is not that of the history")
 	}
 	hist.recent, hist.firstFull, hist.saved = []*epoch.Epoch{tip}, tip.Header.Number, tip
 	hist.savedIndex, hist.savedLimits, hist.savedVouches = t.Index(), t.Limits, &t.Vouches

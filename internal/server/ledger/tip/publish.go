@@ -97,10 +97,8 @@ func (hist *History) publish(e *epoch.Epoch) {
 	}
 	hist.amendments = append(hist.amendments, e.Amendments...)
 	hist.recent, hist.weight = append(hist.recent, e), hist.weight+e.Weight
-	if e.Header.Pinning {
-		e.Summary = e.Header.Summary()
-	}
-	hist.subtrees.append(e.Header.Leaf())
+	e.Summary = e.Header.Summary()
+	hist.subtrees.append(e.Summary.Leaf())
 	for i := range e.Counted {
 		hist.epochByStamp[epoch.StampOf(&e.Counted[i].Structure)] = e.Header.Number
 	}

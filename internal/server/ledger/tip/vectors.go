@@ -72,11 +72,15 @@ func (hist *History) HasSummaries(from uint64) bool {
 	return e != nil && e.Header.Pinning
 }
 
-// AppendSummaries appends those of the epochs between two sizes.
-func (hist *History) AppendSummaries(summaries []format.Summary, from, to uint64) ([]format.Summary, error) {
+// AppendSummaries appends those of the epochs between two sizes. From a third size on they show their lists.
+func (hist *History) AppendSummaries(summaries []format.Summary, from, to, listsFrom uint64) ([]format.Summary, error) {
 	hist.mu.RLock()
 	defer hist.mu.RUnlock()
 	for number := from; number < to; number++ {
+		if number < listsFrom {
+			summaries = append(summaries, format.Summary{Hash: hist.subtree(0, number)})
+			continue
+		}
 		if e := hist.inMemory(number); e != nil {
 			summaries = append(summaries, e.Summary)
 			continue

@@ -1,0 +1,97 @@
+package format
+
+import (
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+)
+
+const (
+	// MaxTouchList is the most bytes that a TouchList takes.
+	MaxTouchList = 1024
+	// maxTouchDepth is how many names of a path a Touch has at most.
+	maxTouchDepth = 16
+	// touchWidth is how many bytes of a tag stand for it, from the second on. The first has the bit that marks a file.
+	touchWidth = 2
+)
+
+// A Touch is a path that has changed, in short. It stands for many other paths too, and for all that is below them.
+type Touch string
+
+// TouchOf shortens a path.
+func TouchOf(path Path) Touch {
+	short := make([]byte, 0, maxTouchDepth*touchWidth)
+	for i := range path[:min(len(path), maxTouchDepth)] {
+		short = append(short, path[i][1:1+touchWidth]...)
+	}
+	return Touch(short)
+}
+
+// A TouchList has all that an epoch has changed in the tree. Each Touch follows a byte with its number of names.
+// They are in rising order, and none is below another.
+type TouchList string
+
+// TouchesAll is the list with the root. It also stands for a change of the policy.
+const TouchesAll TouchList = "\x00"
+
+// NewTouchList returns the list of some touches, which it reorders. If they do not fit, all are cut to the greatest depth at which they do.
+func NewTouchList(touches []Touch) TouchList {
+	if len(touches) == 0 {
+		return ""
+	}
+	slices.Sort(touches)
+	for depth := maxTouchDepth; ; depth-- {
+		if list := listToDepth(touches, depth); len(list) <= MaxTouchList {
+			return list
+		}
+	}
+}
+
+// listToDepth stops once the list is too long.
+func listToDepth(sorted []Touch, depth int) TouchList {
+	list := make([]byte, 0, 128)
+	var last Touch
+	for i := 0; i < len(sorted) && len(list) <= MaxTouchList; i++ {
+		if i > 0 && strings.HasPrefix(string(sorted[i]), string(last)) {
+			continue
+		}
+		last = sorted[i][:min(len(sorted[i]), depth*touchWidth)]
+		list = append(append(list, byte(len(last)/touchWidth)), last...)
+	}
+	return TouchList(list)
+}
+
+func (l *TouchList) Code(c *codec.Coder) { c.String((*string)(l), MaxTouchList) }
+
+// Meets reports whether the list may have a path above, at or below this one. One that is cut short meets every path.
+func (l TouchList) Meets(path Path) bool {
+	for len(l) > 0 {
+		depth := int(l[0])
+		end := 1 + depth*touchWidth
+		if end > len(l) {
+			return true
+		}
+		shared := min(depth, len(path))
+		same := 0
+		for same < shared && l[1+same*touchWidth] == path[same][1] && l[2+same*touchWidth] == path[same][2] {
+			same++
+		}
+		if same == shared {
+			return true
+		}
+		l = l[end:]
+	}
+	return false
+}
+
+// MeetsAny reports whether the epoch with this list may have changed the answer to one of some queries, or the policy.
+// That holds only for those that need no late state: see state.Policy.NeedsLateState.
+func (l TouchList) MeetsAny(queries []Query) bool {
+	for i := range queries {
+		if q := &queries[i]; q.Kind != Ping && l.Meets(q.Path) {
+			return true
+		}
+	}
+	return l == TouchesAll
+}

@@ -1,0 +1,88 @@
+package format
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func pathOf(names ...byte) (path Path) {
+	for _, name := range names {
+		path = append(path, Tag{0, name, name})
+	}
+	return path
+}
+
+func listOf(paths ...Path) TouchList {
+	var touches []Touch
+	for _, path := range paths {
+		touches = append(touches, TouchOf(path))
+	}
+	return NewTouchList(touches)
+}
+
+func TestAListMeetsWhatIsAboveAtOrBelowItsPaths(t *testing.T) {
+	path := rapid.Map(rapid.SliceOfN(rapid.ByteRange(0, 2), 0, 4), func(names []byte) Path { return pathOf(names...) })
+	rapid.Check(t, func(t *rapid.T) {
+		changed, asked := rapid.SliceOfN(path, 0, 6).Draw(t, "changed"), path.Draw(t, "asked")
+		list := listOf(changed...)
+		want := slices.ContainsFunc(changed, func(p Path) bool { return p.Within(asked) || asked.Within(p) })
+		if list.Meets(asked) != want {
+			t.Errorf("%q meets it: %v", list, !want)
+		}
+		if again := listOf(slices.Concat(rapid.Permutation(changed).Draw(t, "order"), changed)...); again != list {
+			t.Errorf("in another order, and twice, the list is %q and not %q", again, list)
+		}
+	})
+}
+
+func TestATouchIsTheSameForAFileAndADirectory(t *testing.T) {
+	if name := (Tag{1, 2, 3}); !listOf(Path{name.File()}).Meets(Path{name}) {
+		t.Error("it is not")
+	}
+}
+
+func TestALongListIsCutToTheDepthThatFits(t *testing.T) {
+	var inOneDir, atTheTop []Path
+	for i := range MaxTouchList {
+		name := Tag{0, byte(i), byte(i >> 8)}
+		inOneDir = append(inOneDir, append(pathOf(1, 2), name))
+		atTheTop = append(atTheTop, Path{name})
+	}
+	if got := listOf(append(inOneDir, pathOf(3, 4, 5))...); got != listOf(pathOf(1, 2), pathOf(3, 4)) {
+		t.Errorf("the files of one directory give %q", got)
+	}
+	if got := listOf(atTheTop...); got != TouchesAll {
+		t.Errorf("files at the top give %q", got)
+	}
+	deep := pathOf(make([]byte, 200)...)
+	if list := listOf(deep); !list.Meets(deep) || !list.Meets(deep[:100]) || list.Meets(pathOf(0, 1)) {
+		t.Errorf("a deep path gives %q", list)
+	}
+}
+
+func TestAListThatIsCutShortMeetsEverything(t *testing.T) {
+	list := listOf(pathOf(1), pathOf(2, 2))
+	if list.Meets(pathOf(3)) || !list[:len(list)-1].Meets(pathOf(3)) {
+		t.Error("it does not, or the whole one does")
+	}
+}
+
+func TestOnlyAnAmendmentMeetsAPing(t *testing.T) {
+	ping, root := []Query{{Kind: Ping}}, []Query{{Kind: Ping}, {Kind: Stat}}
+	if list := listOf(pathOf(1)); list.MeetsAny(ping) || !list.MeetsAny(root) || !TouchesAll.MeetsAny(ping) || TouchList("").MeetsAny(root) {
+		t.Error("a ping meets a path, or passes an amendment")
+	}
+}
+
+func TestTheLeafOfAHeaderBindsItsList(t *testing.T) {
+	h := Header{Number: 5, Pinning: true, Listing: true, Touches: listOf(pathOf(1))}
+	empty, unlisted := h, h
+	empty.Touches = ""
+	unlisted.Touches, unlisted.Listing = "", false
+	summary := h.Summary()
+	if h.Leaf() == empty.Leaf() || empty.Leaf() == unlisted.Leaf() || resent(t, &summary).Leaf() != h.Leaf() || unlisted.Summary().HasList {
+		t.Error("two of them share a leaf, or a summary does not give its header's")
+	}
+}
