@@ -6,6 +6,7 @@
 #
 # SYSTEMS chooses the columns:
 #   default, writeback  Forkguard on three nodes; the latter with --writeback --stale 1s
+#   stale               the same with --stale 1s alone
 #   etcd, redis         JuiceFS on three etcd members, and on one Redis that syncs each write.
 #                       JUICEFS is the path of its program; etcd and redis-server are in PATH
 #   moosefs             three copies, synced
@@ -17,7 +18,7 @@
 # Run it as root, with 15 GB free under TMPDIR. The parts "npm" and "node" fetch
 # two packages, and what they depend on.
 #   apt-get install moosefs-master moosefs-chunkserver moosefs-client \
-#     etcd-server redis-server fuse3 iproute2 curl git make gcc rsync
+#     etcd-server redis-server fuse3 iproute2 curl git make gcc rsync sqlite3
 #   JUICEFS=/usr/local/bin/juicefs RUNS=3 bench/mount.sh
 #   SYSTEMS=default PARTS="far rival" bench/mount.sh
 #   PARTS="checkout npm venv cargo rsync link" bench/mount.sh
@@ -168,10 +169,11 @@ await() {
   return 1
 }
 
-start_forkguard() { [ -d cluster ] || forkguard dev up cluster --nodes 3 --users default,writeback,rival,near1,near2; }
+start_forkguard() { [ -d cluster ] || forkguard dev up cluster --nodes 3 --users default,writeback,stale,rival,near1,near2; }
 start_default() { start_forkguard; }
 start_writeback() { start_forkguard; }
-declare -A monitor=([default]=127.0.0.1:9901 [writeback]=127.0.0.1:9902 [rival]=127.0.0.1:9903) mount_pid
+start_stale() { start_forkguard; }
+declare -A monitor=([default]=127.0.0.1:9901 [writeback]=127.0.0.1:9902 [rival]=127.0.0.1:9903 [stale]=127.0.0.1:9904) mount_pid
 mount_forkguard() {
   if [ -n "${mount_pid[$1]:-}" ]; then wait "${mount_pid[$1]}"; fi
   rm -rf "cluster/users/$1/cache"
@@ -180,6 +182,7 @@ mount_forkguard() {
 }
 mount_default() { mount_forkguard default; }
 mount_writeback() { mount_forkguard writeback --writeback --stale 1s; }
+mount_stale() { mount_forkguard stale --stale 1s; }
 mount_rival() { distance= mount_forkguard rival; }
 
 # JuiceFS keeps its data in a folder: one copy, which it never syncs.
@@ -465,6 +468,18 @@ part_rsync() {
 part_link() {
   row "link 200 MB" warm "out=\$PWD/program && cd $top && gcc -o \$out objects/*.o"
   check "cmp program $top/objects/program"
+}
+
+part_grep() {
+  need tree
+  cold_and_warm "grep -r" "test \$(grep -rl --exclude-dir=.git '^package ' tree | wc -l) = $(grep -rl --exclude-dir=.git '^package ' "$top/tree" | wc -l)"
+}
+
+part_sqlite() {
+  local commits=200
+  { echo 'create table t(n, text);'; seq -f 'insert into t values(%g, randomblob(2000));' $commits; } >commits.sql
+  row "$commits commits of SQLite" warm "sqlite3 -bail rows.db <$work/commits.sql"
+  check "test \"\$(sqlite3 rows.db 'pragma integrity_check' 'select sum(n) from t' | xargs)\" = 'ok $((commits * (commits + 1) / 2))'"
 }
 
 part_memory() { :; } # It has a cluster of its own, and follows the table.

@@ -39,17 +39,19 @@ const (
 // owner can take it, and it is then lost for good. Save [Change.Under] it, so that
 // nothing is written after that.
 type Lock struct {
-	client *Client
-	id     format.Stamp
-	kind   format.HoldKind
-	lost   chan struct{}
+	client   *Client
+	id       format.Stamp
+	kind     format.HoldKind
+	lost     chan struct{}
+	mayCover bool // see keptlock.go
 
-	mu     sync.Mutex
-	path   string
-	hold   *device.Hold // nil while it holds nothing
-	ranges []format.Range
-	isLost bool
-	last   chan struct{} // closed when the last change to be asked for has ended
+	mu       sync.Mutex
+	path     string
+	hold     *lockHold // nil while it holds nothing
+	covering *lockHold // the same, while the state has a cover in place of its ranges
+	ranges   []format.Range
+	isLost   bool
+	last     chan struct{} // closed when the last change to be asked for has ended
 }
 
 // A LockHolder describes a lock that is in the way.
@@ -113,6 +115,13 @@ func (l *Lock) Confirm(ctx context.Context) error {
 }
 
 func (l *Lock) fence() *device.Hold {
+	if h := l.holding(); h != nil {
+		return h.Hold
+	}
+	return nil
+}
+
+func (l *Lock) holding() *lockHold {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.hold
@@ -144,6 +153,44 @@ func (l *Lock) TryLock(ctx context.Context, r Range) error {
 	if r.Start >= r.End {
 		return l.fail(because(ErrInvalid, "an empty range"))
 	}
+	const mostBlindTries = 3 // A lock that was in the way, and is gone by the next read, may have been a cover.
+	began, blindTries := time.Now(), 0
+	for pause := firstLockPause; ; pause = min(2*pause, longestLockPause) {
+		refusal := l.tryOnce(ctx, r)
+		if !errors.Is(refusal, ErrLocked) {
+			return refusal
+		}
+		holder, isCover, err := l.findHolder(ctx, r)
+		if holder == nil {
+			blindTries++
+		}
+		switch {
+		case err != nil:
+			return err
+		case holder != nil && !isCover, blindTries == mostBlindTries, time.Since(began) > longestCoverWait:
+			return refusal
+		case isCover:
+			if err := l.pause(ctx, pause); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// The bounds of the pauses between two looks at a lock that is in the way.
+const firstLockPause, longestLockPause = 2 * time.Millisecond, 50 * time.Millisecond
+
+// pause waits for about so long.
+func (l *Lock) pause(ctx context.Context, mean time.Duration) error {
+	select {
+	case <-time.After(mean/2 + rand.N(mean)):
+		return nil
+	case <-ctx.Done():
+		return l.fail(l.client.device.NoAnswerError(ctx))
+	}
+}
+
+func (l *Lock) tryOnce(ctx context.Context, r Range) error {
 	return l.serially(ctx, func(report func(error) bool) {
 		old := l.held()
 		want := withRange(old, format.Range(r))
@@ -156,20 +203,17 @@ func (l *Lock) TryLock(ctx context.Context, r Range) error {
 
 // Lock is TryLock that waits for other owners until ctx ends. It detects no deadlock.
 func (l *Lock) Lock(ctx context.Context, r Range) error {
-	const firstPause, longestPause = 2 * time.Millisecond, 50 * time.Millisecond
 	err := l.TryLock(ctx, r)
-	for pause := firstPause; errors.Is(err, ErrLocked); pause = min(2*pause, longestPause) {
-		select {
-		case <-time.After(pause/2 + rand.N(pause)):
-		case <-ctx.Done():
-			return l.fail(l.client.device.NoAnswerError(ctx))
+	for pause := firstLockPause; errors.Is(err, ErrLocked); pause = min(2*pause, longestLockPause) {
+		if err := l.pause(ctx, pause); err != nil {
+			return err
 		}
 		// A read costs less than a take, and leaves nothing in the history.
-		holder, testErr := l.Test(ctx, r)
+		holder, isCover, testErr := l.findHolder(ctx, r)
 		if testErr != nil {
 			return testErr
 		}
-		if holder == nil {
+		if holder == nil || isCover {
 			err = l.TryLock(ctx, r)
 		}
 	}
@@ -187,19 +231,35 @@ func (l *Lock) Unlock(ctx context.Context, r Range) error {
 
 // Test returns a lock that keeps l from having a range, or nil.
 func (l *Lock) Test(ctx context.Context, r Range) (*LockHolder, error) {
+	if l.isCovered(format.Range(r)) {
+		return nil, nil
+	}
+	holder, isCover, err := l.findHolder(ctx, r)
+	if isCover {
+		_ = l.askForCover(ctx) // One that stays counts as held.
+		holder, _, err = l.findHolder(ctx, r)
+	}
+	return holder, err
+}
+
+// findHolder is Test that takes a cover for a lock. It prefers any other.
+func (l *Lock) findHolder(ctx context.Context, r Range) (holder *LockHolder, isCover bool, err error) {
 	d := l.client.device
 	reading, err := l.readHolders(ctx)
 	if err != nil {
-		return nil, l.fail(err)
+		return nil, false, l.fail(err)
 	}
 	own := l.fence()
 	for _, other := range reading.Found[0].Locks {
 		held, conflicts := other.Conflict(format.Range(r))
 		if conflicts && !own.HasID(other.HoldID) && !d.TermElapsed(other.Renewed) {
-			return &LockHolder{Range(held), reading.Policy.DeviceName(other.Device)}, nil
+			holder, isCover = &LockHolder{Range(held), reading.Policy.DeviceName(other.Device)}, isMarked(other.Ranges)
+			if !isCover {
+				break
+			}
 		}
 	}
-	return nil, nil
+	return holder, isCover, nil
 }
 
 // readHolders reads all locks of l's kind on its entry.
@@ -254,7 +314,7 @@ func (l *Lock) held() []format.Range {
 }
 
 // record notes what l holds, unless it has been lost meanwhile, and reports that it did.
-func (l *Lock) record(h *device.Hold, ranges []format.Range) bool {
+func (l *Lock) record(h *lockHold, ranges []format.Range) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.isLost {
@@ -267,7 +327,7 @@ func (l *Lock) record(h *device.Hold, ranges []format.Range) bool {
 // set makes l hold exactly some ranges, and reports whether the state has changed.
 // ctx bounds only the search for keys.
 func (l *Lock) set(ctx context.Context, want []format.Range) (changed bool, err error) {
-	h, old := l.fence(), l.held()
+	h, old := l.holding(), l.held()
 	switch {
 	case !l.record(h, old):
 		return false, ErrLockLost
@@ -275,26 +335,38 @@ func (l *Lock) set(ctx context.Context, want []format.Range) (changed bool, err 
 		return false, l.Confirm(ctx)
 	case len(want) > format.MaxRanges:
 		return false, ErrTooManyLocks
+	}
+	if done, err := l.setUnderCover(ctx, old, want); done {
+		return !slices.Equal(l.held(), old), err
+	}
+	switch {
 	case len(want) == 0:
 		l.record(nil, nil)
 		return true, h.Unlock()
 	case h != nil:
 		l.record(h, common(old, want)) // what is given up is not relied on from here on
-		return l.take(h, old, want)
+		return l.take(ctx, h, old, want)
 	}
 	at, err := l.client.locate(ctx, l.where())
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return false, err
 	}
-	return l.take(l.client.device.NewLock(l.kind, at.tags, l.id, l.markLost), nil, want)
+	return l.take(ctx, l.client.lockCovers.newHold(l, at.tags), nil, want)
 }
 
-func (l *Lock) take(h *device.Hold, old, want []format.Range) (changed bool, err error) {
+func (l *Lock) take(ctx context.Context, h *lockHold, old, want []format.Range) (changed bool, err error) {
+	if done, err := l.tryCover(ctx, h, want); done {
+		return true, err
+	}
 	status, err := h.Acquire(want)
+	if errors.Is(err, ErrTooManyLocks) && l.client.lockCovers.releaseIdle() {
+		status, err = h.Acquire(want)
+	}
 	if status != format.OK {
-		l.record(l.fence(), old)
+		l.record(l.holding(), old)
 		return false, cmp.Or(err, refusals[status])
 	}
+	l.dropCover(h)
 	if !l.record(h, want) {
 		return false, cmp.Or(err, ErrLockLost)
 	}

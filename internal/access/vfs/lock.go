@@ -440,7 +440,7 @@ func (lt *lockTable) useLock(n *node, in *LockRequest) *fileLock {
 	l := lt.locks[key]
 	if l == nil {
 		l = &fileLock{key: key, serial: lt.table.next(), inUse: semaphore.NewWeighted(wholeGate), through: map[uint64][]client.Range{}}
-		l.shared = lt.client.NewLock(n.path(), n.info.ID, key.kind)
+		l.shared = lt.client.NewKeptLock(n.path(), n.info.ID, key.kind)
 		lt.locks[key] = l
 	}
 	l.calls++

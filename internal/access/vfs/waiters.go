@@ -27,7 +27,7 @@ const (
 
 // mirrorOf returns where waiters for r show themselves. It lies behind endRange.
 func mirrorOf(r client.Range, exclusive bool) client.Range {
-	room := math.MaxUint64 - endRange.End
+	room := math.MaxUint64 - 1 - endRange.End // The last byte marks a lock that is kept.
 	return client.Range{Start: endRange.End + min(r.Start, room-1), End: endRange.End + min(r.End, room), Exclusive: exclusive}
 }
 

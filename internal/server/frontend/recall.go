@@ -127,6 +127,8 @@ func (f *Frontend) noteHolds(e *epoch.Epoch, now time.Time) {
 				f.heldUp.note(name, true, n.Structure.Device, now)
 			}
 			f.recallFor(&n.Structure, now)
+		case format.Locked:
+			f.tellLockHolders(&n.Structure)
 		}
 	}
 }
@@ -140,6 +142,18 @@ func (f *Frontend) recallFor(s *format.Structure, now time.Time) {
 		r.Leases = append(r.Leases, o.HoldID)
 	}
 	f.recall(r, now)
+}
+
+// tellLockHolders tells this node's clients of their locks that have refused a take. They may be keeping those for nobody.
+func (f *Frontend) tellLockHolders(s *format.Structure) {
+	if s.Renewal == nil || s.Renewal.Acquire == nil || !s.Renewal.Acquire.Kind.IsLock() {
+		return
+	}
+	for _, o := range f.tip.BlockingHolds(s) {
+		for _, holder := range f.sessions[o.Device] {
+			holder.recall(o.HoldID)
+		}
+	}
 }
 
 // recheckHolds looks again at the saves that are kept back, and forgets old recalls.
