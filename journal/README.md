@@ -167,6 +167,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [what-a-writer-waits-for](what-a-writer-waits-for.md): reads and requests for each file, and their seven causes.
 - [an-open-shows-every-save-or-fails](an-open-shows-every-save-or-fails.md): an unsaved draft beside another machine's save.
 - [an-edit-is-dated-by-a-read](an-edit-is-dated-by-a-read.md): edits and mapped pages whose programs take turns by any lock.
+- [locks-that-are-kept](locks-that-are-kept.md): a busy lock takes its whole file until another owner asks.
 - [outsiders-only-read](outsiders-only-read.md): callers from outside the mount's PID namespace.
 - [refusing-mistyped-exclusions](refusing-mistyped-exclusions.md): patterns that cannot mean what they say.
 
