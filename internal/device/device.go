@@ -325,7 +325,7 @@ func (d *Device) Close(ctx context.Context) error {
 	var err error
 	if d.fatal == nil {
 		err = d.holder.releaseAll(ctx)
-		if err == nil && d.gate.sealsFirst(ctx) {
+		if err == nil && d.gate.settings().SealsFor(audienceOf(ctx)) {
 			err = d.sealer.sealAll(ctx)
 		}
 		if err == nil {

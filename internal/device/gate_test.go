@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/delivery"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -36,7 +37,7 @@ func TestAReaderWaitsForTheCounterThatALinkIsRehearsedFor(t *testing.T) {
 	s.awaitRead()
 
 	finished := make(chan error, 1)
-	go func() { finished <- s.bob.gate.finish(SealFirst(s.ctx, true)) }()
+	go func() { finished <- s.bob.gate.finish(SealFirst(s.ctx, true), delivery.Answer) }()
 	s.awaitSealWaiter()
 	if len(s.pending()) > 0 {
 		t.Error("a seal took the counter")

@@ -278,7 +278,7 @@ func (d *Device) CachedDir(path format.Path) *ReadResult {
 		if !related || !h.serving(now) || !d.gate.isOpen() {
 			continue
 		}
-		if !d.gate.isSecured(h.changedFor(path, ownNames), d.config.SealAlways) || d.leaser.mayBeChanging(h, path, ownEntry) {
+		if !d.gate.isSecured(h.changedFor(path, ownNames)) || d.leaser.mayBeChanging(h, path, ownEntry) {
 			continue
 		}
 		if reading := d.leaser.cachedDir(h, path); reading != nil {

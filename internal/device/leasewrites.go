@@ -136,7 +136,7 @@ func (ls *leaser) applyToLeases(f *signedOp) {
 
 // noteFollowed records that an update has changed h's cache.
 func (ls *leaser) noteFollowed(h *Hold, f *signedOp) {
-	h.followed = slices.DeleteFunc(h.followed, func(u followedUpdate) bool { return ls.gate.isSecured(u.after, ls.config.SealAlways) })
+	h.followed = slices.DeleteFunc(h.followed, func(u followedUpdate) bool { return ls.gate.isSecured(u.after) })
 	u := followedUpdate{changes: f.op.Update.Changes, before: h.changed, after: max(h.changed, f.saved.Size)}
 	if len(h.followed) < maxFollowed {
 		h.followed = append(h.followed, u)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/delivery"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
@@ -48,7 +49,7 @@ func TestLaterOperationsDoNotPutOffASeal(t *testing.T) {
 		d.makeSealOverdue()
 		d.verifier.FinishedSize--
 		d.gate.markFinished()
-		if d.gate.mayFinish() {
+		if !d.gate.standing().IsHeldUp() {
 			t.Error("the seal is no longer overdue")
 		}
 	})
@@ -64,10 +65,10 @@ func TestAnUpgradedHomeFinishesNothingUntilItsOldResultsAreSealed(t *testing.T) 
 		d.verifier.LastSignedAt = time.Now().UnixNano()
 	})
 	s.restart()
-	if err := s.bob.gate.finish(s.ended()); !errors.Is(err, ErrNoAnswer) {
+	if err := s.bob.gate.finish(s.ended(), delivery.Answer); !errors.Is(err, ErrNoAnswer) {
 		t.Errorf("with no seal: %v", err)
 	}
-	s.serve(func() { fx.Must(0, s.bob.gate.finish(s.ctx)) })
+	s.serve(func() { fx.Must(0, s.bob.gate.finish(s.ctx, delivery.Answer)) })
 }
 
 func TestAnUnsealedReadsHeadIsWrittenDown(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/delivery"
 	"forkguard.dev/forkguard/internal/core/proof"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -87,12 +88,12 @@ func TestAWithheldPickStallsTheDeviceEvenAfterARestart(t *testing.T) {
 	shown := s.withholdExcerpts(errors.New("not now"))
 	s.jump()
 	unsealed := SealFirst(s.ended(), false) // so that only the pick can hold it up
-	if err := s.bob.gate.finish(unsealed); err != nil {
+	if err := s.bob.gate.finish(unsealed, delivery.Answer); err != nil {
 		t.Errorf("before the pick is overdue: %v", err)
 	}
 	s.serve(func() { s.bob.Note(s.ctx) })
 	s.restart()
-	if err := s.bob.gate.finish(unsealed); !errors.Is(err, ErrNoAnswer) {
+	if err := s.bob.gate.finish(unsealed, delivery.Answer); !errors.Is(err, ErrNoAnswer) {
 		t.Fatalf("after a restart: %v", err)
 	}
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/delivery"
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
@@ -65,7 +66,7 @@ func (d *Device) LastTagOutcome(ctx context.Context) (tag Tag, applied bool, err
 	if err := d.reader.settleAbandoned(SettleFirst(ctx)); err != nil {
 		return 0, false, err
 	}
-	if err := d.gate.finish(ctx); err != nil {
+	if err := d.gate.finish(ctx, delivery.Outcome); err != nil {
 		return 0, false, err
 	}
 	d.mu.Lock()

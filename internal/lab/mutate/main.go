@@ -24,6 +24,7 @@ import (
 // mutated lists the packages whose conditions are taken away.
 var mutated = []string{
 	"internal/core/codec", "internal/core/format", "internal/core/merkle", "internal/core/state", "internal/core/proof", "internal/core/verify",
+	"internal/core/delivery",
 	"internal/device/content", "internal/device/secret", "internal/device", "client",
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"forkguard.dev/forkguard/internal/core/delivery"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
@@ -188,19 +189,27 @@ func (w *world) receive(d *device, reply *proof.Reply, lied bool) {
 	}
 }
 
-// finish gives results to the user, once the history extends every floor.
+// finish gives results to the user, by the steps that a real device would take.
 func (w *world) finish(d *device) {
-	for d.answered > 0 && len(d.PendingNotes) > 0 {
-		if !w.passFloor(d) {
+	for r := (delivery.Result{}); d.answered > 0; {
+		switch r.Done = (delivery.Device{Enrolled: true, HasNotes: len(d.PendingNotes) > 0}).Next(r); r.Done {
+		case delivery.ProveNotes:
+			if !w.passFloor(d) {
+				return
+			}
+		case delivery.Record:
+			d.Finish()
+		case delivery.Sync:
+			d.sync()
+		case delivery.Deliver:
+			w.judgeFinish(d)
+			d.answered = 0
+			d.done = w.receipt(d)
+			d.disk = &snapshot{d.disk.DurableState, d.past} // no power cut makes the user forget it
+		default:
+			w.require(false, "device %d is to take step %d, for which it has no cause", d.Device, r.Done)
 			return
 		}
-	}
-	if d.answered > 0 {
-		w.judgeFinish(d)
-		d.Finish()
-		d.answered = 0
-		d.done = w.receipt(d)
-		d.sync()
 	}
 }
 
