@@ -7,7 +7,6 @@ import (
 	"encoding"
 	"encoding/binary"
 	"encoding/hex"
-	"slices"
 	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -172,29 +171,4 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 func (k PublicKey) Signed(c Claim, sig Signature) bool {
 	signaturesChecked.Add(1)
 	return ed25519.VerifyWithOptions(k[:], c.bytes(), sig[:], zip215)
-}
-
-// SignatureBatch checks many signatures faster than one by one.
-type SignatureBatch []signed
-
-type signed struct {
-	key   PublicKey
-	claim Claim
-	sig   Signature
-}
-
-// Add queues one signature.
-func (b *SignatureBatch) Add(k PublicKey, c Claim, sig Signature) { *b = append(*b, signed{k, c, sig}) }
-
-// Valid reports whether every queued signature is good.
-func (b SignatureBatch) Valid() bool {
-	if len(b) < 4 { // too few to gain
-		return !slices.ContainsFunc(b, func(s signed) bool { return !s.key.Signed(s.claim, s.sig) })
-	}
-	signaturesChecked.Add(uint64(len(b)))
-	v := ed25519.NewBatchVerifierWithCapacity(len(b)).ForceNoPublicKeyExpansion()
-	for i := range b {
-		v.AddWithOptions(b[i].key[:], b[i].claim.bytes(), b[i].sig[:], zip215)
-	}
-	return v.VerifyBatchOnly(nil)
 }
