@@ -336,6 +336,7 @@ func (d *Device) Close(ctx context.Context) error {
 		d.releaser.releaseOnExit(ctx)
 		if d.fatal == nil {
 			err = cmp.Or(err, d.journalProgress())
+			d.journal.shorten(&d.verifier.DurableState, d.pipeline.inFlight)
 		}
 	}
 	wasOpen := d.fatal == nil

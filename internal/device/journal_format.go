@@ -19,8 +19,8 @@ import (
 const (
 	journalFile    = "journal"
 	policyPrefix   = "policy-"
-	journalVersion = 9 // earlier ones are still read: 1 had no markers and no sync marks, and entry.Code shows how the others differ
-	journalSlack   = 512 << 10
+	journalVersion = 9         // earlier ones are still read: 1 had no markers and no sync marks, and entry.Code shows how the others differ
+	journalSlack   = 512 << 10 // the least: see nextSlack
 )
 
 // journalEntry moves the memory on. Parts that are nil are as they were.
