@@ -5,8 +5,6 @@ import (
 	"io"
 	"sync"
 
-	"github.com/restic/chunker"
-
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
@@ -28,7 +26,7 @@ var leafBuffers = sync.Pool{New: func() any { return new(leafBuffer) }}
 type cutter struct {
 	stream    *stream
 	endAtHole bool
-	chunker   *chunker.BaseChunker
+	gear      *secret.Gear
 	rest      []byte // read, but beyond the last cut
 	ended     bool
 	lent      chan struct{} // has a token for each buffer that is in use
@@ -45,7 +43,7 @@ func newCutter(keys *secret.KeySet, s *stream, endAtHole bool) *cutter {
 	return &cutter{
 		stream:    s,
 		endAtHole: endAtHole,
-		chunker:   chunker.NewBase(keys.Polynomial(), chunker.WithBaseBoundaries(minLeaf, maxCut), chunker.WithBaseAverageBits(averageBits)),
+		gear:      keys.Gear(),
 		lent:      make(chan struct{}, leavesLent),
 	}
 }
@@ -63,8 +61,8 @@ func (c *cutter) next(ctx context.Context) (cutLeaf, error) {
 	filled := copy(leaf.buffer[:], c.rest)
 	c.rest = c.rest[:0]
 	for {
-		if split := c.chunker.NextSplitPoint(leaf.buffer[leaf.size:filled]); split >= 0 {
-			leaf.size += split
+		if cut := findCut(c.gear, leaf.buffer[:filled], leaf.size); cut > 0 {
+			leaf.size = cut
 			c.rest = append(c.rest, leaf.buffer[leaf.size:filled]...)
 			return leaf, nil
 		}
@@ -79,6 +77,30 @@ func (c *cutter) next(ctx context.Context) (cutLeaf, error) {
 		filled += n
 		c.ended = err == io.EOF
 	}
+}
+
+// gearWindow is how many bytes the rolling hash depends on: each step shifts it by one bit.
+const gearWindow = 64
+
+// findCut returns the length of the leaf that data begins with, or 0 if that goes on. Its first searched bytes have no cut.
+func findCut(gear *secret.Gear, data []byte, searched int) int {
+	from := max(searched, minLeaf-1)
+	if len(data) <= from {
+		return 0
+	}
+	var hash uint64
+	for _, b := range data[from-gearWindow : from] {
+		hash = hash<<1 + gear[b]
+	}
+	for i, b := range data[from:min(len(data), maxCut)] {
+		if hash = hash<<1 + gear[b]; hash < 1<<(gearWindow-averageBits) {
+			return from + i + 1
+		}
+	}
+	if len(data) >= maxCut {
+		return maxCut
+	}
+	return 0
 }
 
 func (l cutLeaf) bytes() []byte { return l.buffer[:l.size] }

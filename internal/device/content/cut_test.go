@@ -9,24 +9,41 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/restic/chunker"
-
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
+// cutByDefinition is findCut with no state.
+func cutByDefinition(data []byte) int {
+	gear := fresh.Keys.Gear()
+	for end := minLeaf; end < min(len(data), maxCut); end++ {
+		var hash uint64
+		for back := range gearWindow {
+			hash += gear[data[end-1-back]] << back
+		}
+		if hash>>(gearWindow-averageBits) == 0 {
+			return end
+		}
+	}
+	return min(len(data), maxCut)
+}
+
 // Other cuts would share no leaf with the files that are stored.
-func TestCutsAreThoseOfTheChunkerHoweverTheBytesCome(t *testing.T) {
-	data := slices.Concat(noise(5<<20), bytes.Repeat([]byte("no cut"), 2<<20), noise(1<<20))
+func TestCutsAreTheSameHoweverTheBytesCome(t *testing.T) {
+	data := slices.Concat(noise(5<<20), bytes.Repeat([]byte("no cut"), 1<<20), noise(1<<20))
+	var want [][]byte
+	for rest := data; len(rest) > 0; rest = rest[len(want[len(want)-1]):] {
+		want = append(want, rest[:cutByDefinition(rest)])
+	}
+	if len(want[0]) != 842279 {
+		t.Errorf("the first leaf has %d bytes", len(want[0]))
+	}
 	for name, wrap := range map[string]func(io.Reader) io.Reader{"in halves": iotest.HalfReader, "with the end": iotest.DataErrReader} {
-		want := chunker.New(bytes.NewReader(data), fresh.Keys.Polynomial(), chunker.WithBoundaries(minLeaf, maxCut), chunker.WithAverageBits(averageBits))
 		got := newCutter(fresh.Keys, &stream{rest: wrap(bytes.NewReader(data))}, true)
-		for more := true; more; {
-			chunk, _ := want.Next(nil)
+		for _, chunk := range append(want, nil) {
 			leaf, err := got.next(t.Context())
-			if err != nil || !bytes.Equal(leaf.bytes(), chunk.Data) {
-				t.Fatalf("%s: a leaf of %d bytes (%v), want %d", name, leaf.size, err, chunk.Length)
+			if err != nil || !bytes.Equal(leaf.bytes(), chunk) {
+				t.Fatalf("%s: a leaf of %d bytes (%v), want %d", name, leaf.size, err, len(chunk))
 			}
-			more = leaf.size > 0
 			leaf.release()
 		}
 	}

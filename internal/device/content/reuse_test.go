@@ -43,7 +43,7 @@ func TestAnInsertionChangesFewBlocks(t *testing.T) {
 }
 
 func TestEqualLeavesOfOneFileAreStoredOnce(t *testing.T) {
-	if added := newStore().added(t, beforeSegments, make([]byte, 8*minLeaf)); added != 2 {
+	if added := newStore().added(t, beforeSegments, make([]byte, 3*maxCut)); added != 2 {
 		t.Errorf("%d blocks", added)
 	}
 	if added := newStore().added(t, fresh, bytes.Repeat([]byte("no cut"), maxCut)); added != 2 {
@@ -177,5 +177,20 @@ func TestMatches(t *testing.T) {
 		if same, err := Matches(t.Context(), bytes.NewReader(make([]byte, damaged.Size)), damaged, newStore()); same || err != nil {
 			t.Errorf("a damaged file: %v, %v", same, err)
 		}
+	}
+}
+
+func TestOtherBytesWithTheSameDigestGetALeafOfTheirOwn(t *testing.T) {
+	first := noise(MinReused)
+	second := slices.Clone(first)
+	for i, b := range []byte{0xf1, 0x76, 0xec, 0x05, 0x01} { // the checksum's polynomial
+		second[i] ^= b
+	}
+	if fresh.Keys.Digest(first) != fresh.Keys.Digest(second) {
+		t.Fatal("the digests differ")
+	}
+	s, base := newStore(), Base{Keys: fresh.Keys, Uploads: uploads{}}
+	if added := s.added(t, base, first) + s.added(t, base, second); added != 2 {
+		t.Errorf("%d blocks", added)
 	}
 }

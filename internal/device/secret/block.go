@@ -6,8 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-
-	"github.com/restic/chunker"
+	"hash/crc32"
 
 	"forkguard.dev/forkguard/internal/core/format"
 )
@@ -51,21 +50,27 @@ func (k *BlockKey) DecryptLabelled(room, block, label []byte) ([]byte, error) {
 	return plain, nil
 }
 
-// A Digest lets a writer find a block that holds some plaintext already. It is
-// only ever stored encrypted.
+// A Digest lets a writer find a block that may hold some plaintext already. Other bytes can
+// have the same one, so the writer must then make sure. It is only ever stored encrypted.
 type Digest [16]byte
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Digest is keyed by the generation, so no block is found whose key was known to
 // someone who has since ceased to be a reader.
 func (g *KeySet) Digest(plain []byte) Digest {
+	summary := binary.BigEndian.AppendUint32(nil, uint32(len(plain)))
 	mac := hmac.New(sha256.New, g.digests())
-	mac.Write(plain)
+	mac.Write(binary.BigEndian.AppendUint32(summary, crc32.Checksum(plain, castagnoli)))
 	return Digest(mac.Sum(nil))
 }
 
-// Polynomial decides where files are cut. It is secret so that the sizes of
+// A Gear has a random number for each byte, from which the rolling hash of a file is made.
+type Gear [256]uint64
+
+// Gear decides where files are cut. It is secret so that the sizes of
 // blocks are not a ready fingerprint of a known file.
-func (g *KeySet) Polynomial() chunker.Pol { return g.polynomial() }
+func (g *KeySet) Gear() *Gear { return g.gear() }
 
 // WrapKey encrypts the key of a file's root block. It opens only beside the same
 // root, size and levels.

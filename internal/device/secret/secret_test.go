@@ -224,7 +224,7 @@ func TestVectors(t *testing.T) {
 		{"check", announced.Check[:], "b58821a134127938b3a731f515e11b8052cbf14cf9e9b82a76e8ea34b9dcd8ba"},
 		{"tag", tag[:], "783bce425d77cd4664e8012ed6781ea0"},
 		{"name", z.EncryptName("hello.txt", tag), "00c0af97f81d560c1ebd82231ece3f53a93e9a944ba8aa6004112fa1ff5e2a5304"},
-		{"digest", digest[:], "0f812df45958f76b4add8f24b36e5244"},
+		{"digest", digest[:], "12d56b94d5733eb432fa7ad8783f6fc9"},
 		{"block", block, "0941eab2c66975e0ffd66917e22c788ad8aa8f92ebc4"},
 		{"root", z.WrapKey(key, &format.Content{Size: 6, Levels: 1, Root: format.BlockHash(block)}), "00778539154ea8ada5431550b1785df30c8f978b8c4ca4840b0de20d4643b34448358540ab301b7b89226a91272aa8b0c0"},
 	} {

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/restic/chunker"
 	siv "github.com/tink-crypto/tink-go/v2/daead/subtle"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -46,7 +45,7 @@ type KeySet struct {
 	names, roots func() *sivKey
 	values       func() cipher.AEAD
 	digests      func() []byte
-	polynomial   func() chunker.Pol
+	gear         func() *Gear
 	context      []byte // the file system, the zone and the key's number
 }
 
@@ -58,9 +57,13 @@ func newKeySet(fs format.Hash, key *format.ZoneKey, s Secret) *KeySet {
 	g.roots = sync.OnceValue(func() *sivKey { return g.siv("roots") })
 	g.values = sync.OnceValue(func() cipher.AEAD { return newAEAD(g.derive("values", keySize)) })
 	g.digests = sync.OnceValue(func() []byte { return g.derive("digests", keySize) })
-	g.polynomial = sync.OnceValue(func() chunker.Pol {
-		seed := [keySize]byte(g.derive("chunks", keySize))
-		return must(chunker.DerivePolynomial(rand.NewChaCha8(seed)))
+	g.gear = sync.OnceValue(func() *Gear {
+		var gear Gear
+		source := rand.NewChaCha8([keySize]byte(g.derive("chunks", keySize)))
+		for i := range gear {
+			gear[i] = source.Uint64()
+		}
+		return &gear
 	})
 	return g
 }
