@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/content"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 // An Edit is a new version of a file, told by how it differs from the old.
@@ -43,14 +45,20 @@ func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, erro
 	defer alive.stop()
 	unsent := new(unsentBlocks)
 	var made atomic.Int64
-	put := func(ctx context.Context, h format.Hash, block []byte) (err error) {
+	put := func(ctx context.Context, h format.Hash, block []byte, loan *bufpool.Buffers) error {
+		if made.Add(int64(len(block))) > maxCachedEdit {
+			return c.putBlock(ctx, h, block, loan)
+		}
+		if loan != nil {
+			block = bytes.Clone(block)
+		}
 		if !unsent.take(h, block) {
-			err = c.putBlock(ctx, h, block)
+			if err := c.putBlock(ctx, h, block, nil); err != nil {
+				return err
+			}
 		}
-		if err == nil && made.Add(int64(len(block))) <= maxCachedEdit {
-			c.cache.Remember(h, block) // The next edit is likely to need it.
-		}
-		return err
+		c.cache.Remember(h, block) // The next edit is likely to need it.
+		return nil
 	}
 	ref, block, err := c.writer.Noting(alive.add).Through(put).Rewrite(ctx, base, content.NewReader(f.info.ref, f.source(keepBlocks)), e)
 	if err != nil {

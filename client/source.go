@@ -159,7 +159,7 @@ func (f *File) fetch(ctx context.Context, h format.Hash, size int) ([]byte, erro
 		}
 		asked := c.nodes()
 		c.down.Wait(ctx, size)
-		block, denial := c.bulk.Get(ctx, h)
+		block, denial := c.bulk.GetSized(ctx, h, size)
 		if !errors.Is(denial, blockrpc.ErrMissing) {
 			return block, denial
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 // HasPrefix reports whether r's file begins with all the bytes of old's. It
@@ -59,28 +60,41 @@ func (r *Reader) repeats(ctx context.Context, old *Reader, start, end uint64) (b
 // Matches reports whether r, which may be Sparse, holds the same bytes as the file at root. It fetches
 // indexes and the tables of sliced leaves, but no data, and says no if the file is damaged.
 func Matches(ctx context.Context, r io.Reader, root Ref, from Source) (bool, error) {
+	s := &stream{rest: r}
+	if length, err := sharedStart(ctx, s, root, from); length != root.Size || err != nil || root.check() != nil {
+		return false, err
+	}
+	more, err := io.Copy(io.Discard, io.LimitReader(s, 1))
+	return more == 0 && err == nil, err
+}
+
+// SharedStart is Matches that returns how much of the file r begins with, in whole parts.
+func SharedStart(ctx context.Context, r io.Reader, root Ref, from Source) (uint64, error) {
+	return sharedStart(ctx, &stream{rest: r}, root, from)
+}
+
+func sharedStart(ctx context.Context, s *stream, root Ref, from Source) (length uint64, _ error) {
 	if root.check() != nil {
-		return false, nil
+		return 0, nil
 	}
 	file := NewReader(root, from)
-	m := &matcher{stream: stream{rest: r}, from: from, buffer: make([]byte, min(root.Size, maxLeaf))}
-	for off := uint64(0); off < root.Size; {
-		leaf, err := file.locate(ctx, off)
+	m := &matcher{stream: s, from: from, buffer: make([]byte, min(root.Size, maxLeaf))}
+	for length < root.Size {
+		leaf, err := file.locate(ctx, length)
 		if err != nil {
-			return false, ctx.Err()
+			return length, ctx.Err()
 		}
 		if same, err := m.matches(ctx, &leaf.part); !same {
-			return false, err
+			return length, err
 		}
-		off = leaf.end()
+		length = leaf.end()
 	}
-	more, err := io.Copy(io.Discard, io.LimitReader(&m.stream, 1))
-	return more == 0 && err == nil, err
+	return length, nil
 }
 
 // A matcher compares a stream with one part after another.
 type matcher struct {
-	stream stream
+	stream *stream
 	from   Source
 	buffer []byte
 }
@@ -88,7 +102,7 @@ type matcher struct {
 // next returns nil if the stream ends first.
 func (m *matcher) next(size uint64) ([]byte, error) {
 	text := m.buffer[:size]
-	_, err := io.ReadFull(strictReader{&m.stream}, text)
+	_, err := io.ReadFull(strictReader{m.stream}, text)
 	switch err {
 	case nil:
 		return text, nil
@@ -107,7 +121,9 @@ func (m *matcher) matches(ctx context.Context, p *part) (bool, error) {
 		return false, err
 	}
 	if p.form != sliced {
-		_, same := p.reproduce(text)
+		var loan bufpool.Buffers
+		defer loan.Release()
+		_, same := p.reproduce(text, &loan)
 		return same, nil
 	}
 	table, err := m.from.Table(ctx, p.Root)

@@ -15,6 +15,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 const (
@@ -54,8 +55,8 @@ type Source interface {
 // ErrNoSuchRun is the fault of a file's writer, and not of the servers.
 var ErrNoSuchRun = garbled("a block that lacks the segments which its index names")
 
-// A Putter stores a block, and returns once it is safe.
-type Putter func(ctx context.Context, hash format.Hash, block []byte) error
+// A Putter stores a block, and returns once it is safe. It must retain the block's loan, which may be nil, for as long as it uses the block after that.
+type Putter func(ctx context.Context, hash format.Hash, block []byte, loan *bufpool.Buffers) error
 
 func garbled(what string) error { return fmt.Errorf("%s: %w", what, secret.ErrGarbled) }
 

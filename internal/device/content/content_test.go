@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 type store struct {
@@ -25,7 +26,8 @@ type store struct {
 
 func newStore() *store { return &store{blocks: map[format.Hash][]byte{}} }
 
-func (s *store) put(_ context.Context, h format.Hash, block []byte) error {
+func (s *store) put(_ context.Context, h format.Hash, block []byte, loan *bufpool.Buffers) error {
+	loan.Retain()
 	s.Lock()
 	defer s.Unlock()
 	s.blocks[h] = block
@@ -79,7 +81,7 @@ func indexOf(children []Ref) (Ref, []byte) {
 }
 
 func (s *store) keep(ref Ref, block []byte) Ref {
-	s.put(context.Background(), ref.Root, block)
+	s.put(context.Background(), ref.Root, block, nil)
 	return ref
 }
 
@@ -187,7 +189,7 @@ func TestFailuresAreReported(t *testing.T) {
 			t.Errorf("a stream cut after %d bytes: %v", size, err)
 		}
 	}
-	w := NewWriter(func(context.Context, format.Hash, []byte) error { return errGone })
+	w := NewWriter(func(context.Context, format.Hash, []byte, *bufpool.Buffers) error { return errGone })
 	if _, _, err := w.Write(t.Context(), fresh.get, rand.NewChaCha8([32]byte{})); err != errGone || !w.window.TryAcquire(writeWindow) {
 		t.Errorf("an endless stream to a failing store: %v", err)
 	}
@@ -248,7 +250,7 @@ func BenchmarkWrite(b *testing.B) {
 	data := noise(256 << 20)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
-		NewWriter(func(context.Context, format.Hash, []byte) error { return nil }).Write(b.Context(), fresh.get, bytes.NewReader(data))
+		NewWriter(func(context.Context, format.Hash, []byte, *bufpool.Buffers) error { return nil }).Write(b.Context(), fresh.get, bytes.NewReader(data))
 	}
 }
 

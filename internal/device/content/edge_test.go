@@ -6,12 +6,15 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 // zeros stores a file of zeros whose leaves have the given sizes.
@@ -127,19 +130,28 @@ func (f blockFunc) Block(ctx context.Context, _ format.Hash, _ int) ([]byte, err
 	return f.block(ctx)
 }
 
-func TestAFetchThatTakesTooLongStartsAgain(t *testing.T) {
+func TestASlowFetchLastsForAsLongAsItIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ref, block, _ := EncryptLeaf([]byte("abc"))
-		calls := 0
-		n, err := Copy(t.Context(), io.Discard, ref, 0, blockFunc{block: func(ctx context.Context) ([]byte, error) {
-			calls++
-			if calls == 1 {
-				<-ctx.Done()
+		var begun, cancelled atomic.Int32
+		slow := blockFunc{block: func(ctx context.Context) ([]byte, error) {
+			begun.Add(1)
+			select {
+			case <-time.After(10 * fetchLimit):
+			case <-ctx.Done():
+				cancelled.Add(1)
 			}
 			return block, ctx.Err()
-		}})
-		if n != 3 || err != nil {
-			t.Errorf("it copied %d bytes, %v", n, err)
+		}}
+		r := NewReader(ref, slow)
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		r.ReadAt(brief, make([]byte, 3), 0)
+		if time.Sleep(2 * fetchLimit); cancelled.Load() != 1 {
+			t.Error("a fetch went on that nobody waits for")
+		}
+		if n, err := r.ReadAt(t.Context(), make([]byte, 3), 0); n != 3 || err != nil || begun.Load() != 2 {
+			t.Errorf("it read %d bytes in %d fetches, %v", n, begun.Load(), err)
 		}
 	})
 }
@@ -149,7 +161,7 @@ func TestEveryBlockThatCannotBeStoredFailsTheWrite(t *testing.T) {
 		once := make(chan error, 1)
 		once <- errGone
 		close(once)
-		return NewWriter(func(_ context.Context, _ format.Hash, block []byte) error {
+		return NewWriter(func(_ context.Context, _ format.Hash, block []byte, _ *bufpool.Buffers) error {
 			if chosen(block) {
 				return <-once
 			}

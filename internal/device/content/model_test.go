@@ -337,7 +337,7 @@ func TestHolesCostNothing(t *testing.T) {
 
 func TestHostilePartsGiveOnlyErrors(t *testing.T) {
 	s := newStore()
-	leaf, block := sealLeaf(noise(3*segmentSize+5), segmented, secret.NewBlockKey())
+	leaf, block := sealLeaf(noise(3*segmentSize+5), segmented, secret.NewBlockKey(), nil)
 	s.keep(leaf.Ref, block)
 	slice := (&placed{part: leaf}).between(segmentSize, leaf.Size).part
 	forged := slices.Clone(block)

@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 // segmentSize is how many of a file's bytes are in one segment.
@@ -61,17 +62,17 @@ func (p *part) check() error {
 	return nil
 }
 
-// sealLeaf encrypts a leaf, which is plain or segmented, into new memory.
-func sealLeaf(text []byte, f form, key secret.BlockKey) (part, []byte) {
+// sealLeaf encrypts a leaf, which is plain or segmented, into memory from loan.
+func sealLeaf(text []byte, f form, key secret.BlockKey, loan *bufpool.Buffers) (part, []byte) {
 	leaf := part{Ref: Ref{Size: uint64(len(text)), Levels: 1, Key: key}, form: f}
 	if f == plain {
-		block := key.EncryptInto(nil, text, nil)
+		block := key.EncryptInto(loan.Get(len(text)+secret.BlockOverhead), text, nil)
 		leaf.Root = format.BlockHash(block)
 		return leaf, block
 	}
 	run, keys, _ := leaf.segments()
 	dataSize := len(text) + int(run.Count)*secret.BlockOverhead
-	block := make([]byte, format.TableSize(dataSize)+dataSize)
+	block := loan.Get(format.TableSize(dataSize) + dataSize)
 	room := block[len(block)-dataSize:]
 	for _, key := range keys.Each(run) {
 		n := min(len(text), segmentSize)

@@ -22,8 +22,8 @@ const (
 	// the busyMisses-th fetch from one leaf among the last recalledMisses: more round trips would cost more than the rest of it.
 	leastStream                = 128 << 10
 	busyMisses, recalledMisses = 4, 64
-	// A fetch may serve several calls, so it cannot end with the one that
-	// started it. It ends after fetchLimit, and whoever still waits starts anew.
+	// A fetch may serve several calls, so it cannot end with the one that started it, and on a slow link it
+	// may wait long behind others. This is how often it looks whether its Reader is still waited for.
 	fetchLimit = 30 * time.Second
 )
 
@@ -36,6 +36,7 @@ type Reader struct {
 	once bool // each piece has one user, who gives its memory back
 	// The index last used at each level.
 	indexes [maxLevels + 1]atomic.Pointer[index]
+	calls   atomic.Int32 // under way
 
 	mu           sync.Mutex
 	pieces       []*piece      // oldest first
@@ -56,6 +57,7 @@ type piece struct {
 	buffers *bufpool.Buffers
 	err     error
 	expired bool
+	limit   *time.Timer // while it is being fetched; guarded by Reader.mu
 }
 
 // A demand says how much is fetched beyond the bytes that a call asks for.
@@ -98,6 +100,11 @@ func Copy(ctx context.Context, w io.Writer, root Ref, off uint64, from Source) (
 	if err := root.check(); err != nil {
 		return 0, err
 	}
+	if root.Levels == 1 && off < root.Size {
+		return copyLeaf(ctx, w, part{Ref: root}, off, from)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	r := &Reader{root: root, from: from, once: true}
 	err = r.each(ctx, off, root.Size, demand{wholeLeaves: true}, func(data []byte, zeros uint64) error {
 		if zeros > 0 {
@@ -110,6 +117,22 @@ func Copy(ctx context.Context, w io.Writer, root Ref, off uint64, from Source) (
 		return err
 	})
 	return n, err
+}
+
+// copyLeaf is for the many files that have nothing to fetch side by side.
+func copyLeaf(ctx context.Context, w io.Writer, leaf part, off uint64, from Source) (int64, error) {
+	sealed, err := leaf.fetch(ctx, from)
+	if err != nil {
+		return 0, err
+	}
+	var loan bufpool.Buffers
+	defer loan.Release()
+	text, err := leaf.open(loan.Get(len(sealed)), sealed)
+	if err != nil {
+		return 0, err
+	}
+	n, err := w.Write(text[off:])
+	return int64(n), err
 }
 
 // demandFor notes a read. A stream is read as far ahead as it has come.
@@ -132,6 +155,8 @@ func (r *Reader) demandFor(off, end uint64) (d demand) {
 
 // each calls use with the bytes from off to end, in order: with some data, or with the length of a hole.
 func (r *Reader) each(ctx context.Context, off, end uint64, d demand, use func(data []byte, zeros uint64) error) error {
+	r.calls.Add(1)
+	defer r.calls.Add(-1)
 	wanted := end
 	if d.wholeLeaves {
 		wanted = r.root.Size
@@ -233,7 +258,7 @@ func (r *Reader) begin(ctx context.Context, what placed) *piece {
 		p.buffers = new(bufpool.Buffers)
 	}
 	r.pieces = append(r.pieces, p)
-	go r.fetch(context.WithoutCancel(ctx), p)
+	go r.fetch(ctx, p)
 	return p
 }
 
@@ -241,17 +266,40 @@ func (r *Reader) fetch(ctx context.Context, p *piece) {
 	defer close(p.done)
 	if !r.once {
 		recent.add(r, p)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer r.cancelOnceUnwanted(p, cancel)()
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
-	defer cancel()
 	sealed, err := p.part.fetch(ctx, r.from)
 	if err == nil {
 		p.plain, err = p.open(p.buffers.Get(len(sealed)), sealed)
 	}
 	if err != nil {
 		p.err = err
-		p.expired = errors.Is(err, ctx.Err())
+		p.expired = !r.once && errors.Is(err, ctx.Err())
 		r.forget(p)
+	}
+}
+
+// cancelOnceUnwanted ends a fetch that no call can be waiting for. One that is all the same starts it anew.
+func (r *Reader) cancelOnceUnwanted(p *piece, cancel func()) (stop func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p.limit = time.AfterFunc(fetchLimit, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if p.limit != nil && r.calls.Load() > 0 && slices.Contains(r.pieces, p) {
+			p.limit.Reset(fetchLimit)
+		} else {
+			cancel()
+		}
+	})
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		p.limit.Stop()
+		p.limit = nil
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 // MinReused is the size of the smallest file for which a writer looks for leaves
@@ -122,17 +123,19 @@ func (s *leafEncrypter) lookUp(digest secret.Digest) *knownLeaf {
 type sealedLeaf struct {
 	part
 	block []byte
+	loan  *bufpool.Buffers
 	isNew bool // so its key is, and no server can have it
 }
 
 // store sends a leaf, unless the servers have it.
 func (s *leafEncrypter) store(ctx context.Context, put Putter, leaf sealedLeaf) error {
+	defer leaf.loan.Release()
 	if !leaf.isNew && len(leaf.block) >= MinReused && s.IsStored != nil {
 		if stored, err := s.IsStored(ctx, leaf.Root); err != nil || stored {
 			return err
 		}
 	}
-	return put(ctx, leaf.Root, leaf.block)
+	return put(ctx, leaf.Root, leaf.block, leaf.loan)
 }
 
 // formFor returns the form of a leaf that is to lie below an index.
@@ -149,6 +152,7 @@ func (s *leafEncrypter) encrypt(text []byte, f form) sealedLeaf {
 	known := s.lookUp(digest)
 	known.Lock()
 	defer known.Unlock()
+	loan := new(bufpool.Buffers)
 	candidates := []part{known.part}
 	if s.Old != nil {
 		candidates = append(candidates, part{Ref: s.Old.root}) // a file of one leaf has no index to hold a digest
@@ -160,29 +164,29 @@ func (s *leafEncrypter) encrypt(text []byte, f form) sealedLeaf {
 		if leaf.form != f || s.IsPurged != nil && s.IsPurged(leaf.Root) {
 			continue
 		}
-		if block, same := leaf.reproduce(text); same {
+		if block, same := leaf.reproduce(text, loan); same {
 			leaf.Digest = digest
-			return sealedLeaf{part: leaf, block: block}
+			return sealedLeaf{part: leaf, block: block, loan: loan}
 		}
 	}
-	leaf, block := sealLeaf(text, f, secret.NewBlockKey())
+	leaf, block := sealLeaf(text, f, secret.NewBlockKey(), loan)
 	leaf.Digest = digest
 	known.part = leaf
 	if s.Uploads != nil {
 		s.Uploads.Add(leaf.Ref)
 	}
-	return sealedLeaf{part: leaf, block: block, isNew: true}
+	return sealedLeaf{part: leaf, block: block, loan: loan, isNew: true}
 }
 
 // reproduce returns p's block, if p is a whole leaf that holds just those bytes.
 //
 // A digest is only its writer's word, so this is what decides. Encrypting other
 // bytes under p's key repeats its nonce, but nothing of that is kept or sent.
-func (p *part) reproduce(text []byte) (block []byte, same bool) {
+func (p *part) reproduce(text []byte, loan *bufpool.Buffers) (block []byte, same bool) {
 	if p.Levels != 1 || p.Size != uint64(len(text)) {
 		return nil, false
 	}
-	leaf, block := sealLeaf(text, p.form, p.Key)
+	leaf, block := sealLeaf(text, p.form, p.Key, loan)
 	if leaf.Root != p.Root {
 		return nil, false
 	}

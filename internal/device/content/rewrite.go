@@ -74,7 +74,7 @@ func (b *builder) addStep(ctx context.Context, s *step, from *editedFile) error 
 			if err := from.read(ctx, text, s.start); err != nil {
 				return sealedLeaf{}, err
 			}
-			leaf, block := sealLeaf(text, b.encrypter.formFor(len(text)), secret.NewBlockKey())
+			leaf, block := sealLeaf(text, b.encrypter.formFor(len(text)), secret.NewBlockKey(), nil)
 			return sealedLeaf{part: leaf, block: block, isNew: true}, nil
 		})
 	case s.isFresh:

@@ -61,7 +61,7 @@ func (w *Writer) Write(ctx context.Context, base BaseFunc, r io.Reader) (ref Ref
 			return ref, block, nil
 		}
 		w.note(ref.Root, 1)
-		return ref, nil, w.put(ctx, ref.Root, block)
+		return ref, nil, w.put(ctx, ref.Root, block, nil)
 	}
 	b, err := base(ctx)
 	if err != nil {
@@ -219,7 +219,7 @@ func (b *builder) buildIndexes(ctx context.Context) (Ref, error) {
 		b.note(ref.Root, 1)
 		b.work.Go(func() error {
 			defer storing.Release(1)
-			return b.put(ctx, ref.Root, block)
+			return b.put(ctx, ref.Root, block, nil)
 		})
 		return nil
 	}}

@@ -162,7 +162,7 @@ func TestAPutEndsThoughTheNodeThatDisputesItTakesNothing(t *testing.T) {
 	c.secondPutLimit = 50 * time.Millisecond
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if err := c.PutOne(ctx, name, block); err != nil {
+	if err := c.PutOne(ctx, name, block, nil); err != nil {
 		t.Error(err)
 	}
 }

@@ -13,7 +13,16 @@ import (
 type download struct {
 	client  *Client
 	hash    format.Hash
+	isLarge bool
 	corrupt atomic.Bool // some node has sent a bad copy
+}
+
+func newFetch[T any](d *download) *hedgedCall[T] {
+	call := &hedgedCall[T]{client: d.client, near: d.hash, rtt: &d.client.smallGets, minDelay: getHedgeDelay}
+	if d.isLarge {
+		call.rtt, call.duplicates = &d.client.largeGets, d.client.duplicateGet
+	}
+	return call
 }
 
 // judge returns the error for a node's answer.
@@ -44,7 +53,12 @@ func (d *download) outcome(err error) error {
 // bad copies, with ErrMissing if every node denies having one, with ErrBackend,
 // and otherwise tries until ctx ends.
 func (c *Client) Get(ctx context.Context, h format.Hash) ([]byte, error) {
-	d := &download{client: c, hash: h}
+	return c.GetSized(ctx, h, 0)
+}
+
+// GetSized is Get for a block of about some size, so that a large one is given the time that it takes.
+func (c *Client) GetSized(ctx context.Context, h format.Hash, size int) ([]byte, error) {
+	d := &download{client: c, hash: h, isLarge: size > largeTransfer}
 	block, err := d.whole(ctx, KindFetch)
 	if err == ErrMissing {
 		block, err = d.whole(ctx, KindFetchCaughtUp) // A false ErrMissing is an accusation, and a block may still be in the log.
@@ -54,7 +68,7 @@ func (c *Client) Get(ctx context.Context, h format.Hash) ([]byte, error) {
 
 func (d *download) whole(ctx context.Context, kind wire.Kind) ([]byte, error) {
 	c := d.client
-	call := hedgedCall[[]byte]{client: c, near: d.hash, rtt: &c.gets, minDelay: getHedgeDelay}
+	call := newFetch[[]byte](d)
 	if kind == KindFetchCaughtUp {
 		call.grace = denialGrace
 	}
@@ -75,11 +89,8 @@ func (d *download) whole(ctx context.Context, kind wire.Kind) ([]byte, error) {
 // GetExcerpt is Get for a run of the block's segments. It may return the whole block instead, as
 // an excerpt with no table, and does so if the block has no such run.
 func (c *Client) GetExcerpt(ctx context.Context, h format.Hash, run format.SegmentRun) (format.Excerpt, error) {
-	d := &download{client: c, hash: h}
-	call := hedgedCall[format.Excerpt]{client: c, near: h, rtt: &c.excerpts, minDelay: getHedgeDelay}
-	if int(run.Count)*format.SegmentSize > 2*largeRequest {
-		call.rtt = &c.gets
-	}
+	d := &download{client: c, hash: h, isLarge: int(run.Count)*format.SegmentSize > largeTransfer}
+	call := newFetch[format.Excerpt](d)
 	call.ask = func(n *format.Node) (e format.Excerpt, err error) {
 		if err = c.pool.Call(context.Background(), n, KindFetchExcerpt, 0, &ExcerptRequest{h, run}, &e); err == nil {
 			isWhole := len(e.Table) == 0

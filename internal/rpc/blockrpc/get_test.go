@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,4 +59,51 @@ func TestAWrongSegmentIsNeverReturned(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The nodes are fast, and their answers queue for one link.
+func TestASlowLinkCarriesEachBlockAboutOnce(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		const blocks, each = 24, time.Second
+		link := make(chan struct{}, 1)
+		var carried atomic.Int32
+		send := func(wire.Kind, []byte) (codec.Value, error) {
+			link <- struct{}{}
+			defer func() { <-link }()
+			time.Sleep(each)
+			carried.Add(1)
+			return &Block{Data: block}, nil
+		}
+		c, _ := clientOf(t, send, send, send)
+		var calls sync.WaitGroup
+		for range blocks {
+			calls.Go(func() {
+				if _, err := c.GetSized(t.Context(), name, 1<<20); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		calls.Wait()
+		if time.Sleep(3 * blocks * each); carried.Load() > blocks*5/4 {
+			t.Errorf("%d answers for %d blocks", carried.Load(), blocks)
+		}
+	})
+}
+
+func TestLargeBlocksAreSoonFetchedPastDeadNodes(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		c, _ := clientOf(t, after(time.Minute, sends(nil)), after(time.Minute, sends(nil)), sends(block))
+		defer time.Sleep(3 * time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		var calls sync.WaitGroup
+		for range 24 {
+			calls.Go(func() {
+				if _, err := c.GetSized(ctx, name, 1<<20); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		calls.Wait()
+	})
 }

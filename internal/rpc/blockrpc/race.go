@@ -53,6 +53,13 @@ func Prefer(nodes []*format.Node, shun func(*format.Node) bool) []*format.Node {
 	return append(first, last...)
 }
 
+// largeTransfer is the size from which a call is slow mostly because the client's own link is.
+const largeTransfer = 128 << 10
+
+// A permit lets one large transfer at a time be made twice. If the client's link is what
+// holds them up, each second copy only makes the others later still.
+type permit chan struct{}
+
 // hedgedCall asks nodes one after another until one succeeds, moving on when a node
 // fails or takes unusually long. Calls that lose are left to finish, because a
 // late answer clears a node's name.
@@ -65,8 +72,12 @@ type hedgedCall[T any] struct {
 	isLong   bool          // a call may well take longer than a user would wait for a dead node: see watchForSilence
 	ask      func(*format.Node) (T, error)
 	except   *format.NodeID // if set, a node that is not asked
+	// duplicates, if set, is needed to ask a node while another may still answer.
+	duplicates permit
 
-	winner format.NodeID // whose answer run has returned
+	started int           // calls
+	release func()        // gives duplicates back, once. It is nil until that is taken
+	winner  format.NodeID // whose answer run has returned
 
 	outcomes chan outcome[T]
 	running  []format.NodeID // calls carry over from round to round
@@ -88,6 +99,11 @@ func (r *hedgedCall[T]) run(ctx context.Context) (value T, err error) {
 	r.outcomes = make(chan outcome[T], maxRunning)
 	var deniedSince time.Time
 	began := time.Now()
+	defer func() {
+		if r.release != nil { // The second call may hang.
+			time.AfterFunc(time.Since(began), r.release)
+		}
+	}()
 	err = r.client.pool.Retry(ctx, func() (bool, error) {
 		nodes := r.nodes()
 		last, denied := r.round(ctx, nodes)
@@ -158,13 +174,18 @@ func (r *hedgedCall[T]) round(ctx context.Context, nodes []*format.Node) (last o
 		peer.noteMissed(&peer.overtaken)
 		nodes = Prefer(nodes, r.client.pool.lagging)
 	}
+	isSilent := false // a node that was asked is, so that no link carries its call
 	for ctx.Err() == nil {
 		for len(nodes) > 0 && slices.Contains(r.running, nodes[0].ID) {
 			nodes = nodes[1:]
 		}
 		var asked *format.Node
 		var silent <-chan struct{}
-		if len(nodes) > 0 && len(r.running) < maxRunning {
+		var awaited permit
+		if len(nodes) > 0 && len(r.running) > 0 && r.duplicates != nil && r.release == nil && !isSilent {
+			awaited = r.duplicates
+			timer.Stop()
+		} else if len(nodes) > 0 && len(r.running) < maxRunning {
 			asked, nodes = nodes[0], nodes[1:]
 			r.start(asked)
 			timer.Reset(patience)
@@ -184,7 +205,11 @@ func (r *hedgedCall[T]) round(ctx context.Context, nodes []*format.Node) (last o
 			if last.denies() {
 				denied = append(denied, last.node)
 			}
+		case awaited <- struct{}{}:
+			r.release = sync.OnceFunc(func() { <-r.duplicates })
+			nodes = Prefer(nodes, r.client.pool.lagging)
 		case <-silent:
+			isSilent = true
 			overtake(asked)
 		case <-timer.C:
 			if asked == nil { // only silent nodes are left, and the others may have news by now
@@ -200,9 +225,14 @@ func (r *hedgedCall[T]) round(ctx context.Context, nodes []*format.Node) (last o
 
 func (r *hedgedCall[T]) start(n *format.Node) {
 	r.running = append(r.running, n.ID)
+	r.started++
+	release := r.release
 	go func() {
 		began := time.Now()
 		value, err := r.ask(n)
+		if release != nil {
+			release()
+		}
 		r.outcomes <- outcome[T]{node: n.ID, value: value, err: err, took: time.Since(began)}
 	}()
 }

@@ -49,7 +49,7 @@ func testAReaderWaitsForASilentZoneOnceAndReturnsToIt(t *testing.T) {
 	defer cancel()
 	readAll := func() {
 		for h := range blocks {
-			c.gets = stopwatch{mean: time.Second} // so that no node is overtaken only because the machine is busy
+			c.smallGets = stopwatch{mean: time.Second} // so that no node is overtaken only because the machine is busy
 			if _, err := c.Get(ctx, h); err != nil {
 				t.Fatal(err)
 			}
@@ -86,7 +86,7 @@ func TestAnUploadLeavesASilentNodeHoweverLongUploadsTake(t *testing.T) {
 	c.puts.observe(time.Hour)
 	ctx, cancel := context.WithTimeout(t.Context(), callLimit/2)
 	defer cancel()
-	if err := c.PutOne(ctx, name, block); err != nil {
+	if err := c.PutOne(ctx, name, block, nil); err != nil {
 		t.Error(err)
 	}
 }
@@ -97,7 +97,7 @@ func TestALongUploadIsNotSentTwiceWhileItsNodeAnswers(t *testing.T) {
 	sentTwice := sync.OnceFunc(func() { t.Error("the block was sent to a second node") })
 	c, _ := clientOf(t, slow, after(500*time.Millisecond, takesPuts(sentTwice, func() {})))
 	c.puts.observe(time.Hour)
-	if err := c.PutOne(t.Context(), name, block); err != nil {
+	if err := c.PutOne(t.Context(), name, block, nil); err != nil {
 		t.Error(err)
 	}
 }
