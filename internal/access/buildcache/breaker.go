@@ -18,6 +18,9 @@ const (
 	busyPatience = 10
 	// minTraffic is how many bytes count as an answer. On a slow link, one block takes many seconds.
 	minTraffic = 64 << 10
+	// maxQueuedAhead is more than the link can have to carry before it gets to a large entry's next block.
+	// Until then that is not late, however slow the link is.
+	maxQueuedAhead = 4 * turnBytes
 )
 
 // A breaker is a circuit breaker. Once a request has waited for too long, all fail
@@ -87,12 +90,13 @@ func (b *breaker) run(ctx context.Context, patience time.Duration, request func(
 	defer cancel()
 	untilSilence, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
-	p := &progress{breaker: b, untilSilence: untilSilence}
+	p := &progress{breaker: b, untilSilence: untilSilence, insists: patience > b.Patience}
 	p.waiting.set()
-	go p.watch(untilSilence, patience, func() {
+	defer p.endTurn()
+	defer p.watch(patience, func() {
 		cancel()
 		giveUp()
-	})
+	})()
 
 	err := request(limited, p)
 	switch {
@@ -173,9 +177,13 @@ func (b *breaker) warnOnce(err error) {
 // progress is that of one request.
 type progress struct {
 	breaker   *breaker
+	insists   bool
 	waiting   instant      // since when it has waited for the servers
 	paused    atomic.Int32 // it waits for the build tool, and not for the servers
+	pausedAt  instant
 	uploading atomic.Bool
+	isLarge   atomic.Bool
+	turn      atomic.Pointer[turn]
 	// untilSilence is the request's context, but outlasts its caller.
 	untilSilence context.Context
 }
@@ -187,6 +195,7 @@ func (p *progress) report() {
 }
 
 func (p *progress) pause() (resume func()) {
+	p.pausedAt.set()
 	p.paused.Add(1)
 	return func() {
 		p.waiting.set()
@@ -194,29 +203,68 @@ func (p *progress) pause() (resume func()) {
 	}
 }
 
-func (p *progress) watch(ctx context.Context, patience time.Duration, cancel func()) {
-	sentBefore, receivedBefore, _ := p.breaker.client.Traffic()
-	for {
-		select {
-		case <-ctx.Done():
+// watch calls cancel once the request has waited for too long, unless stop is called first.
+func (p *progress) watch(patience time.Duration, cancel func()) (stop func()) {
+	var mu sync.Mutex
+	var timer *time.Timer
+	link := linkWatch{client: p.breaker.client}
+	link.sent, link.received, _ = link.client.Traffic()
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(patience/8, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if timer == nil {
 			return
-		case <-time.After(patience / 8):
 		}
-		if p.paused.Load() > 0 {
-			continue
-		}
-		sent, received, _ := p.breaker.client.Traffic()
-		if received-receivedBefore > minTraffic || p.uploading.Load() && sent-sentBefore > minTraffic {
-			p.breaker.answered.set()
-			sentBefore = sent
-			receivedBefore = received
-		}
-		waited := p.waiting.age()
-		allSilent := waited > patience && p.breaker.answered.age() > patience
-		if allSilent || waited > busyPatience*patience {
+		if p.hasWaitedTooLong(patience, &link) {
 			cancel()
 		}
+		timer.Reset(patience / 8)
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
 	}
+}
+
+func (p *progress) hasWaitedTooLong(patience time.Duration, link *linkWatch) bool {
+	if p.paused.Load() > 0 {
+		if p.pausedAt.age() > toolPatience {
+			p.endTurn()
+		}
+		return false
+	}
+	waited := p.waiting.age()
+	if waited < patience/8 {
+		link.whileWaiting = 0
+	}
+	if link.moved(p.uploading.Load()) {
+		p.breaker.answered.set()
+	}
+	allSilent := waited > patience && p.breaker.answered.age() > patience
+	mayBeQueued := p.isLarge.Load() && link.whileWaiting < maxQueuedAhead && time.Since(link.lastMoved) < patience
+	return allSilent || waited > busyPatience*patience && !mayBeQueued
+}
+
+// A linkWatch follows the traffic of the whole client, for one request.
+type linkWatch struct {
+	client         *client.Client
+	sent, received int64 // when it last moved
+	lastMoved      time.Time
+	whileWaiting   int64 // bytes, since the request last made progress
+}
+
+func (w *linkWatch) moved(countsSent bool) bool {
+	sent, received, _ := w.client.Traffic()
+	if received-w.received <= minTraffic && (!countsSent || sent-w.sent <= minTraffic) {
+		return false
+	}
+	w.whileWaiting += sent - w.sent + received - w.received
+	w.sent, w.received, w.lastMoved = sent, received, time.Now()
+	return true
 }
 
 // An instant is a time on the monotonic clock that any goroutine may set.

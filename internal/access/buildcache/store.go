@@ -17,6 +17,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"forkguard.dev/forkguard/client"
 )
 
@@ -53,19 +55,23 @@ type Options struct {
 
 // A Store is one cache. It is safe for concurrent use.
 type Store struct {
-	client      *client.Client
-	entries     string
-	keepsCopies bool
-	breaker     *breaker
-	upkeep      upkeep
-	index       *index
-	promised    *Promises
-	settings    chan settings // holds them, except while somebody looks at them
+	client             *client.Client
+	entries            string
+	keepsCopies        bool
+	breaker            *breaker
+	upkeep             upkeep
+	index              *index
+	uploads, downloads *semaphore.Weighted // see turnBytes
+	groups             groups
+	promised           *Promises
+	settings           chan settings // holds them, except while somebody looks at them
 }
 
 // Open asks no server. Work in the background lasts until Close.
 func Open(ctx context.Context, c *client.Client, dir string, o Options) *Store {
 	s := &Store{client: c, entries: path.Join(dir, entriesDir), keepsCopies: o.KeepsCopies, promised: cmp.Or(o.Promises, new(Promises))}
+	s.uploads, s.downloads = semaphore.NewWeighted(turnBytes), semaphore.NewWeighted(turnBytes)
+	s.groups.apply = c.Apply
 	s.settings = make(chan settings, 1)
 	s.settings <- settings{}
 	s.breaker = newBreaker(ctx, o, c, s.entries)
@@ -133,6 +139,11 @@ func (s *Store) deliver(ctx context.Context, name string, file *client.File, p *
 	if w == nil {
 		return nil
 	}
+	if info.Size > smallEntry {
+		if err := p.takeTurn(ctx, s.downloads, info.Size); err != nil {
+			return err
+		}
+	}
 	return s.copy(ctx, progressWriter{w, p}, file)
 }
 
@@ -170,10 +181,11 @@ func (s *Store) put(ctx context.Context, key string, r io.Reader, minSize int64)
 		if err != nil {
 			return err
 		}
-		body := &entryReader{Reader: r, progress: p, room: current.maxSize / 2}
+		body := &entryReader{Reader: r, progress: p, room: current.maxSize / 2, expected: minSize}
 		if minSize > body.room {
 			return ErrTooLarge
 		}
+		body.takeTurn = func() error { return p.takeTurn(ctx, s.uploads, minSize) }
 		if _, hash, isBlob := cutKind(key, blobKind); isBlob {
 			body.Reader = CheckHash(r, hash)
 		}
@@ -208,7 +220,7 @@ func (s *Store) save(ctx context.Context, name string, content *client.Content) 
 	defer s.index.forget(name)
 	now := time.Now()
 	write := client.Write(name, content, client.Attr{AccessTime: &now})
-	_, err := s.client.Apply(ctx, write)
+	err := s.groups.save(ctx, write)
 	if errors.Is(err, client.ErrNotExist) {
 		_, err = s.client.Apply(ctx, append(ensureDirs(s.entries), write)...)
 	}
@@ -254,15 +266,26 @@ type entryReader struct {
 	io.Reader
 	progress *progress
 	room     int64
+	expected int64
+	read     int64
+	takeTurn func() error // until it has proved large
 	err      error
 }
 
+// Len spares a small entry a buffer that grows.
+func (r *entryReader) Len() int { return int(min(r.expected, smallEntry)) }
+
 func (r *entryReader) Read(p []byte) (int, error) {
+	if r.read > smallEntry && r.takeTurn != nil {
+		if r.err, r.takeTurn = r.takeTurn(), nil; r.err != nil {
+			return 0, r.err
+		}
+	}
 	defer r.progress.pause()()
 	n, err := r.Reader.Read(p)
-	r.room -= int64(n)
+	r.read += int64(n)
 	switch {
-	case r.room < 0:
+	case r.read > r.room:
 		r.err = ErrTooLarge
 	case err == ErrWrongHash:
 		r.err = err
