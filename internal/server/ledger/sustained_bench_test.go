@@ -57,7 +57,7 @@ func (s *estate) mix() *mix {
 // BenchmarkSustained feeds one ledger a mix in real time, with checkpoints, flushes and pruning as on a node.
 // The defaults are ten times the peak from 35 nodes. The CPU that makes up the traffic is left out. See bench/ledger.sh.
 func BenchmarkSustained(b *testing.B) {
-	heap.HugePages(b.Context(), 0)
+	heap.HugePages(b.Context(), 4<<30)
 	defer heap.ForNode()()
 	s := &sustained{estate: openEstate(b), results: map[format.Status]int{}}
 	s.AwaitFlush()
