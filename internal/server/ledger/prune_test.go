@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/prune"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 )
 
@@ -284,5 +285,44 @@ func TestAHeadThatWasOnlyShownOutlivesItsHeader(t *testing.T) {
 	}
 	if _, err := away.Accept(s.Answer(away, jump, head.Size, nil)); err != nil || away.Newest().Head() != head {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestPruningReadsOnlyDirectoriesThatCanHaveLostALayer(t *testing.T) {
+	a, r := newAging(t), rand.New(rand.NewPCG(seeded.Rand(t).Uint64(), 0))
+	const stillDirs = 100
+	var still []format.Change
+	for i := range stillDirs {
+		still = append(still, fixture.Do(format.MakeDir, fmt.Sprint("still", i)), a.write(fmt.Sprint("still", i, "/f")))
+	}
+	a.save(fixture.Update(a.team.Policy, still...), 0)
+	model, sizes := fixture.Model{}, []uint64{1, 1}
+	var steps [2]int // of the ledger's pruner, and of one that knows nothing
+	for round := range 60 {
+		for range 10 {
+			edits := []fixture.Edit{model.RandomEdit(r.IntN)}
+			model, _ = model.Apply(edits, format.NewStamp(0, a.client.NextCounter(), 0), 0)
+			a.save(fixture.Update(a.client.Policy, fixture.Changes(edits)...), 0)
+		}
+		switch round % 20 {
+		case 5:
+			a.snapshot(0, a.Size())
+		case 12:
+			a.snapshot(0, 0)
+		case 16:
+			a.Restart()
+		}
+		sizes = append(sizes, a.Size())
+		a.limit(epoch.Limits{Horizon: sizes[round]})
+		fixture.Must(0, a.Saver.Checkpoint(unpaced))
+		fixture.Must(a.Pruner.Prune(func() error { steps[0]++; return nil }))
+		left := a.StoredRecords(string(store.KeyLayer))
+		fixture.Must(prune.NewPruner(a.Store, a.History, a.Past).Prune(func() error { steps[1]++; return nil }))
+		if needed := a.StoredRecords(string(store.KeyLayer)); len(needed) != len(left) {
+			t.Fatalf("round %d left %d pages, and only %d are needed", round, len(left), len(needed))
+		}
+	}
+	if steps[0] > steps[1]-20*stillDirs {
+		t.Errorf("pruning took %d steps, and reading every directory takes %d", steps[0], steps[1])
 	}
 }

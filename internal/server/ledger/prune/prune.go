@@ -24,6 +24,9 @@ type Pruner struct {
 	past     *archive.Past
 	expired  map[byte]expired // by kind of key
 	prunedTo atomic.Uint64
+
+	coveredFrom uint64           // db.Covers has all full layers after this size
+	lastKept    store.KeptRanges // of the last pruning, unless that failed
 }
 
 // NewPruner returns that of a ledger.
@@ -37,6 +40,8 @@ type pruning struct {
 	history *tip.History
 	past    *archive.Past
 	expired map[byte]expired // which it adds to
+	// onlyCovered says that only directories which have been covered since the last pruning can have lost a layer.
+	onlyCovered bool
 
 	batch       *pebble.Batch
 	pace        func() error
@@ -75,6 +80,8 @@ func (pr *Pruner) Prune(pace func() error) (int, error) {
 		batch: pr.db.Pebble.NewBatch(), pace: pace, kept: kept, unconfirmed: map[format.Stamp]uint64{},
 	}
 	defer p.batch.Close()
+	p.onlyCovered, pr.lastKept = pr.hasOnlyAdvanced(kept), nil
+	pr.coveredFrom = cmp.Or(pr.coveredFrom, pr.history.Saved())
 	// Checkpoints go early: that is how a reader of one learns that it is too late.
 	for _, step := range []func() error{p.findOwed, p.findOwedToJobs, p.keepUnconfirmed, p.forgetUnowed, p.checkpoints, p.epochs, p.layers, p.subtrees} {
 		if err := cmp.Or(step(), p.commit()); err != nil {
@@ -82,10 +89,17 @@ func (pr *Pruner) Prune(pace func() error) (int, error) {
 		}
 	}
 	pr.prunedTo.Store(kept.Floor())
+	pr.lastKept = kept
 	if p.deleted > 0 {
 		_, err = pr.db.Pebble.AsyncFlush() // or a quiet node would not get the space back
 	}
 	return p.deleted, err
+}
+
+// hasOnlyAdvanced reports whether the last pruning kept the same snapshots, and came after all full layers that the store has not noted.
+func (pr *Pruner) hasOnlyAdvanced(kept store.KeptRanges) bool {
+	last := pr.lastKept
+	return last != nil && last.Floor() >= pr.coveredFrom && slices.Equal(last[:len(last)-1], kept[:len(kept)-1])
 }
 
 // PrunedTo returns the size of the checkpoint up to which Prune has finished its work since Open, or 0.
@@ -215,32 +229,43 @@ func (p *pruning) keepUnconfirmed() error {
 // layers keeps those that make up a directory at a kept checkpoint. The others
 // lie under a full layer, which hides them, so they may go in any order.
 func (p *pruning) layers() error {
-	return p.db.EachDir(func(dir format.Stamp) error {
-		var (
-			last  store.Layer
-			cover uint64 = math.MaxUint64 // the size of the nearest full layer above
-			empty []byte                  // the lowest of those that stay, if it has no items
-		)
-		err := p.clear(store.LayersFrom(dir, p.kept.Floor()), store.LayersFrom(dir, 0), func(k, page []byte) (bool, error) {
-			y, err := store.LayerOf(k)
-			if last.Full && y != last {
-				cover = last.Size
-			}
-			last = y
-			stays := p.kept.Needs(y.Size, cover)
-			if stays {
-				if empty = nil; len(page) == 0 {
-					empty = bytes.Clone(k)
-				}
-			}
-			return stays, err
-		})
-		if err == nil && empty != nil { // it has nothing left to hide
-			p.deleted++
-			err = p.batch.Delete(empty, nil)
+	covered := p.db.Covers.Take(p.kept.Floor())
+	if !p.onlyCovered {
+		return p.db.EachDir(p.layersOf)
+	}
+	for _, dir := range covered {
+		if err := p.layersOf(dir); err != nil {
+			return err
 		}
-		return err
+	}
+	return nil
+}
+
+func (p *pruning) layersOf(dir format.Stamp) error {
+	var (
+		last  store.Layer
+		cover uint64 = math.MaxUint64 // the size of the nearest full layer above
+		empty []byte                  // the lowest of those that stay, if it has no items
+	)
+	err := p.clear(store.LayersFrom(dir, p.kept.Floor()), store.LayersFrom(dir, 0), func(k, page []byte) (bool, error) {
+		y, err := store.LayerOf(k)
+		if last.Full && y != last {
+			cover = last.Size
+		}
+		last = y
+		stays := p.kept.Needs(y.Size, cover)
+		if stays {
+			if empty = nil; len(page) == 0 {
+				empty = bytes.Clone(k)
+			}
+		}
+		return stays, err
 	})
+	if err == nil && empty != nil { // it has nothing left to hide
+		p.deleted++
+		err = p.batch.Delete(empty, nil)
+	}
+	return err
 }
 
 func (p *pruning) subtrees() (err error) {

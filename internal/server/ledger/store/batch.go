@@ -14,7 +14,8 @@ import (
 // A Batch gathers writes that are committed together.
 type Batch struct {
 	*pebble.Batch
-	buf []byte
+	buf    []byte
+	covers *Covers
 
 	// SpillTo, if set, takes the pages of layers once the batch has spillAfter bytes: see LayerWriter.spill.
 	SpillTo    *pebble.DB
@@ -77,7 +78,7 @@ func (b *Batch) PutLeaves(line format.Frontier, leaves []byte) format.Frontier {
 }
 
 // NewBatch returns an empty one.
-func (db *DB) NewBatch() *Batch { return &Batch{Batch: db.Pebble.NewBatch()} }
+func (db *DB) NewBatch() *Batch { return &Batch{Batch: db.Pebble.NewBatch(), covers: db.Covers} }
 
 // PutCheckpoint adds all of a checkpoint but its directories.
 func (b *Batch) PutCheckpoint(size uint64, vector format.Vector, tally format.Tally) {

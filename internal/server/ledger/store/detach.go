@@ -56,6 +56,7 @@ func (db *DB) ingestLayer(whole Layer, items layers.Scan) error {
 	if err := cmp.Or(db.writeLayer(table, whole, items), table.Close()); err != nil {
 		return err
 	}
+	db.Covers.note(whole)
 	return db.Pebble.Ingest(context.Background(), []string{path})
 }
 

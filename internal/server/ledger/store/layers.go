@@ -59,6 +59,9 @@ func (w *LayerWriter) Add(tag format.Tag, record []byte) {
 }
 
 func (w *LayerWriter) Flush() {
+	if w.Full {
+		w.covers.note(w.Layer)
+	}
 	if k, page := w.Layer.Key(w.Pages), w.buf[:w.filled]; w.SpillTo != nil && w.Len() > spillAfter {
 		w.spill(k, page)
 	} else {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // ErrDamaged is wrapped by errors that mean the data on disk is wrong.
@@ -52,6 +53,7 @@ type DB struct {
 	Options Options
 	// Reshaping is held to change what lies below the last checkpoint: to prune, and to store what was wanted.
 	Reshaping sync.Mutex
+	Covers    *Covers
 
 	failure failure
 	wanted  atomic.Pointer[Wanted]
@@ -60,7 +62,7 @@ type DB struct {
 }
 
 func newDB(o Options) *DB {
-	db := &DB{Options: o}
+	db := &DB{Options: o, Covers: &Covers{byDir: map[format.Stamp]sizeRange{}}}
 	db.failure.done = make(chan struct{})
 	db.wanted.Store(new(Wanted))
 	return db
@@ -69,7 +71,7 @@ func newDB(o Options) *DB {
 // Apart returns another handle, whose failures are its own. It keeps the present record of what is wanted.
 func (db *DB) Apart() *DB {
 	d := newDB(db.Options)
-	d.Pebble = db.Pebble
+	d.Pebble, d.Covers = db.Pebble, db.Covers
 	d.wanted.Store(db.wanted.Load())
 	return d
 }
