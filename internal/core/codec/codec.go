@@ -83,10 +83,8 @@ func DecodeWithin(data []byte, v Value, limit int) (memory int, err error) {
 	defer c.release()
 	c.buf, c.reading, c.memory = data, true, limit
 	v.Code(c)
-	if len(c.buf) > 0 {
-		c.Fail("trailing bytes")
-	}
-	return limit - c.memory, c.err
+	err = c.Finish()
+	return limit - c.memory, err
 }
 
 // Func adapts a function to a Value, for layouts that need no type.

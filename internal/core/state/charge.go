@@ -175,7 +175,7 @@ func (ed *editor) countEntry(counts quotaCounts, dirs []format.QuotaID, e format
 
 // add charges the difference between two counts to the index-th change.
 func (a *account) add(gone, come quotaCounts, index uint16) {
-	if a.charges == nil {
+	if a.charges == nil && len(gone)+len(come) > 0 {
 		a.charges = map[format.QuotaID]charge{}
 	}
 	for id, count := range gone {

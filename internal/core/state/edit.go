@@ -105,8 +105,16 @@ func split(p format.Path) (format.Path, format.Tag) { return p[:len(p)-1], p[len
 // decodeEntry ignores errors: apply wrote the value, or else the walk has
 // failed or the state is one that no honest replay would accept.
 func decodeEntry(value []byte) (e format.Entry) {
-	_ = codec.Decode(value, &e)
+	c := codec.Reader(value)
+	e.Code(&c)
 	return e
+}
+
+func encodeEntry(e *format.Entry) []byte {
+	const usualNumbers = 96 // and a root
+	c := codec.Writer(make([]byte, 0, usualNumbers+len(e.Name)+len(e.Xattrs)+len(e.Content.Secret)))
+	e.Code(&c)
+	return c.Written()
 }
 
 // find returns the leaf at path, or nil if only its last name is missing.
@@ -333,11 +341,13 @@ func (ed *editor) remove(c *format.Change, leaf *merkle.Node, e *format.Entry) f
 	case ed.policy.Immovable(c.Path):
 		return format.Pinned
 	}
-	release := ed.release
+	var status format.Status
 	if ed.singleChange && e.Names > 0 && ed.ruleOf(c.Path).Chain == 0 {
-		release = ed.releaseOrDetach
+		status = ed.releaseOrDetach(c.Path, leaf, e)
+	} else {
+		status = ed.release(c.Path, leaf, e)
 	}
-	if status := release(c.Path, leaf, e); status != format.OK {
+	if status != format.OK {
 		return status
 	}
 	ed.unlink(c.Path, leaf)
@@ -370,7 +380,7 @@ func (ed *editor) setVersion(e *format.Entry) {
 func (ed *editor) put(path format.Path, e *format.Entry, old *merkle.Node, newName bool) {
 	ed.setVersion(e)
 	_, tag := split(path)
-	leaf := merkle.Leaf(tag.File(), codec.Encode(e))
+	leaf := merkle.Leaf(tag.File(), encodeEntry(e))
 	if e.Kind == format.Dir {
 		var children *merkle.Node
 		if old != nil {
@@ -439,5 +449,5 @@ func (ed *editor) set(dir *merkle.Node, path format.Path, p placement) (*merkle.
 		e.Height = height
 		above = heightAbove(&e)
 	}
-	return ed.walk.Set(dir, path[0], merkle.Dir(path[0], codec.Encode(&e), children)), above
+	return ed.walk.Set(dir, path[0], merkle.Dir(path[0], encodeEntry(&e), children)), above
 }

@@ -336,7 +336,7 @@ func (ed *editor) recount(trie *merkle.Node, id format.Stamp, path format.Path, 
 	} else if wasZero {
 		ed.records.set(ed.walk, locationTag(e.ID), &location{dir: id, tag: tag})
 	}
-	return ed.walk.Set(trie, tag, merkle.Dir(tag, codec.Encode(&e), children)), wasZero != (e.Linked == 0)
+	return ed.walk.Set(trie, tag, merkle.Dir(tag, encodeEntry(&e), children)), wasZero != (e.Linked == 0)
 }
 
 // MayReachOtherNames reports whether a change could alter a linked file under a

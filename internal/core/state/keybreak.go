@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 )
@@ -102,7 +101,7 @@ func (ed *editor) reencrypt(c *format.Change) format.Status {
 	if len(c.Attr.Xattrs) > 0 && format.CiphertextMark(e.Xattrs) == c.Replaced.Xattrs {
 		e.Xattrs = c.Attr.Xattrs
 	}
-	value := codec.Encode(&e)
+	value := encodeEntry(&e)
 	next := merkle.Leaf(leaf.Tag(), value)
 	if leaf.IsDir() {
 		next = merkle.Dir(leaf.Tag(), value, leaf.Children())

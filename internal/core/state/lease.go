@@ -107,19 +107,46 @@ type visit struct {
 	below bool
 }
 
+// visits has, for each, the latest cutoff among the leases that were spared there, or 0. Most searches make too few to pay for a map.
+type visits struct {
+	first  [16]visit
+	latest [16]int64
+	count  int
+	others map[visit]int64
+}
+
+func (vs *visits) get(v visit) (latest int64, isVisited bool) {
+	if i := slices.Index(vs.first[:vs.count], v); i >= 0 {
+		return vs.latest[i], true
+	}
+	latest, isVisited = vs.others[v]
+	return latest, isVisited
+}
+
+func (vs *visits) set(v visit, latest int64) {
+	switch i := slices.Index(vs.first[:vs.count], v); {
+	case i >= 0:
+		vs.latest[i] = latest
+	case vs.count < len(vs.first):
+		vs.first[vs.count], vs.latest[vs.count] = v, latest
+		vs.count++
+	case vs.others == nil:
+		vs.others = map[visit]int64{v: latest}
+	default:
+		vs.others[v] = latest
+	}
+}
+
 // leasesIn finds the leases on one directory of an index, and perhaps all below it.
 func (x *search) leasesIn(dir *merkle.Node, below bool) {
 	v := visit{below: below}
 	x.unbudgeted(func() { v.dir = string(x.walk.Value(dir)) })
-	latest, isVisited := x.visited[v]
+	latest, isVisited := x.visited.get(v)
 	nothingNew := isVisited && (latest == 0 || x.passes(latest))
 	if nothingNew || x.done() {
 		return
 	}
-	if x.visited == nil {
-		x.visited = map[visit]int64{}
-	}
-	x.visited[v] = 0
+	x.visited.set(v, 0)
 	after := &lastName
 	if below {
 		after = nil
@@ -133,7 +160,8 @@ func (x *search) leasesIn(dir *merkle.Node, below bool) {
 		case codec.Decode(e.Name, &id) != nil: // only in a state that no replay would accept
 		case x.isOwn(id):
 		case e.Ctime > 0 && !below && x.spare(e.Ctime):
-			x.visited[v] = max(x.visited[v], e.Ctime)
+			latest, _ := x.visited.get(v)
+			x.visited.set(v, max(latest, e.Ctime))
 		default:
 			x.add(id)
 		}

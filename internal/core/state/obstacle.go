@@ -31,7 +31,7 @@ type search struct {
 	found   []BlockingHold
 	partial bool // there may be more
 	seen    map[format.HoldID]bool
-	visited map[visit]int64 // the latest cutoff among the leases that were spared there, or 0
+	visited visits
 	changed changedPath
 	spared  int
 	via     format.Path // the further name that is being looked at
