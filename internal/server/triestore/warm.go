@@ -49,8 +49,13 @@ func (ways *Ways) next(v *Version, p *probe) bool {
 // each of many paths in turn lets the processor wait for them all at once. The
 // result means nothing: it keeps the compiler from dropping the reads.
 //
-// It does the same for the disk, but does not wait for that.
-func (v *Version) Warm(ways ...Ways) (touched byte) {
+// It does the same for the disk, and waits only until each read has begun.
+func (v *Version) Warm(ways ...Ways) (touched byte) { return v.warm(ways, true) }
+
+// Hint is Warm that leaves out the reads from disk that it would have to wait for.
+func (v *Version) Hint(ways ...Ways) (touched byte) { return v.warm(ways, false) }
+
+func (v *Version) warm(ways []Ways, waits bool) (touched byte) {
 	if !v.pin() {
 		return 0
 	}
@@ -81,7 +86,7 @@ func (v *Version) Warm(ways ...Ways) (touched byte) {
 		}
 	}
 	if len(cold) > 0 {
-		v.prefetch(cold)
+		v.prefetch(cold, waits)
 	}
 	return touched
 }
@@ -139,7 +144,7 @@ func (p *probe) finishInCache(pages *pageFile) bool {
 }
 
 // prefetch finishes some probes in the background.
-func (v *Version) prefetch(cold []probe) {
+func (v *Version) prefetch(cold []probe, waits bool) {
 	var taken atomic.Int64
 	work := func() {
 		defer func() { <-v.pages.prefetchers; v.End() }()
@@ -151,13 +156,16 @@ func (v *Version) prefetch(cold []probe) {
 			}
 		}
 	}
-	for range cold {
+	for started := 0; started < len(cold) && taken.Load() < int64(len(cold)); started++ {
 		select {
 		case v.pages.prefetchers <- struct{}{}:
-			v.pin()
-			v.pages.prefetching.Go(work)
 		default:
-			return
+			if started > 0 || !waits {
+				return
+			}
+			v.pages.prefetchers <- struct{}{}
 		}
+		v.pin()
+		v.pages.prefetching.Go(work)
 	}
 }

@@ -9,11 +9,9 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
-	"forkguard.dev/forkguard/internal/server/ledger/layers"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/ledger/tip"
 	"forkguard.dev/forkguard/internal/server/ledger/tree"
-	"forkguard.dev/forkguard/internal/server/triestore"
 )
 
 // A Writer is all that changes a ledger's tip. Only one goroutine may apply.
@@ -25,9 +23,7 @@ type Writer struct {
 	applying       sync.Mutex // held for the whole of an entry, so that a checkpoint finds the owners at its tip
 	owners         pinOwners
 	demand         replayDemand
-	finishLastWalk func()        // returns once that has been released
-	paths          []format.Path // room for prepare
-	records        []format.Tag
+	finishLastWalk func() // returns once that has been released
 }
 
 // NewWriter returns one that adds to a history, and keeps the states in a tree.
@@ -56,7 +52,13 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 		made = append(made, b.end(nil, 0))
 		b = wr.begin(made[len(made)-1], made, form)
 	}
-	b.prepare(items)
+	structures := 0
+	for i := range items {
+		structures += len(items[i].Entries)
+	}
+	b.makeRoom(structures)
+	ahead := startScouts(b.before.Version, items, structures)
+	defer ahead.running.Wait()
 	for i := range items {
 		ages.Cast(items[i].Age, b.apply.Policy)
 		if limits.Raise(items[i].Limits) {
@@ -64,6 +66,7 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 		}
 		limits.Cool(&items[i], b.apply.Policy)
 		for j := range items[i].Entries {
+			ahead.next()
 			entry := &items[i].Entries[j]
 			if used.exhausted(b.apply.Policy, &entry.Structure) {
 				continue
@@ -140,37 +143,12 @@ func (wr *Writer) begin(before *epoch.Epoch, unpublished []*epoch.Epoch, form he
 	return b
 }
 
-// prepare makes room for the items, and brings into the cache what their first
-// structures will look at.
-func (b *epochBuilder) prepare(items []epoch.Item) {
-	const inCache = 256
-	most := inCache
-	if b.writer.tree.PageStats().Bytes > 0 { // any of them may need the disk
-		most = epochWeight
-	}
-	paths, records, count := b.writer.paths[:0], b.writer.records[:0], 0
-	for i := range items {
-		count += len(items[i].Entries)
-		for j := 0; j < len(items[i].Entries) && len(paths) < most && len(records) < most; j++ {
-			s := &items[i].Entries[j].Structure
-			records = append(records, state.DeviceTag(s.Device))
-			for k := 0; k < len(s.Update.Changes) && len(paths) < most; k++ {
-				c := &s.Update.Changes[k]
-				if paths = append(paths, c.Path); c.Action.HasTo() {
-					paths = append(paths, c.To)
-				}
-			}
-		}
-	}
-	count = min(count, epochWeight)
+// makeRoom is for an entry with so many structures.
+func (b *epochBuilder) makeRoom(structures int) {
+	count := min(structures, epochWeight)
 	b.Counted = slices.Grow(b.Counted, count)
 	b.Costs = slices.Grow(b.Costs, count)
 	b.Bytes = slices.Grow(b.Bytes, count)
-	if len(paths)+len(records) > 1 {
-		b.before.Version.Warm(triestore.Ways{Root: layers.FilesRoot, Paths: paths}, triestore.Ways{Root: layers.RegistryRoot, Tags: records})
-	}
-	clear(paths)
-	b.writer.paths, b.writer.records = paths, records
 }
 
 // fullFor reports whether a structure must begin another epoch.
@@ -249,11 +227,7 @@ func (wr *Writer) Prefetch(s *format.Structure) {
 		return
 	}
 	tip := wr.history.Tip()
-	paths := make([]format.Path, len(s.Update.Changes))
-	for i := range paths {
-		paths[i] = s.Update.Changes[i].Path
-	}
-	tip.Version.Warm(triestore.Ways{Root: layers.FilesRoot, Paths: paths})
+	tip.Version.Hint(waysOf(s)...)
 	tip.Device(s.Device)
 	if tip.Header.Holders > 0 {
 		tip.BlockingHolds(s)

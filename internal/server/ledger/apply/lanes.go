@@ -9,17 +9,17 @@ import (
 // else of a large epoch is shared among lanes: hashing and storing the tries, the pins, the vector and the witness.
 // So no result, cost or header can depend on how many lanes a node has.
 const (
-	// lanesFrom is the weight of an epoch that takes longer to finish than other goroutines take to start.
-	lanesFrom = 24
-	maxLanes  = 4
+	// laneWeight is how much of an epoch takes longer to finish than another goroutine takes to start.
+	laneWeight = 4
+	maxLanes   = 4
 )
 
 // lanesFor returns how many store an epoch of some weight.
 func lanesFor(weight int) int {
-	if weight < lanesFrom {
+	if weight < 2*laneWeight {
 		return 1
 	}
-	return min(maxLanes, runtime.GOMAXPROCS(0))
+	return min(weight/laneWeight, maxLanes, runtime.GOMAXPROCS(0))
 }
 
 // inLane starts some work of the epoch, if that has lanes, and returns what waits for it. Whoever
