@@ -128,6 +128,9 @@ func (n *Node) IsEditedRun() bool {
 	return n.kind == kindEditedRun
 }
 
+// Unedited returns the stub that an edited run was made of.
+func (n *Node) Unedited() *Node { return n.child[1] }
+
 // Climb hashes an edited run from its end up. It calls visit with each step, the side that the run takes there,
 // and the hash of that side. It is for storing the run: the old stub then reports KeepsSides.
 func (n *Node) Climb(visit func(step []byte, side int, below *format.Hash)) {

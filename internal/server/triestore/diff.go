@@ -11,6 +11,9 @@ type Differ struct {
 	versions [2]*Version
 	readers  [2]reader
 	leaves   [2][]Leaf
+
+	shortcuts map[[2]ref]*[2]Trie
+	touched   byte // means nothing: it keeps the compiler from dropping reads
 }
 
 // NewDiffer leases a version and a later one.
@@ -19,7 +22,9 @@ func NewDiffer(before, after *Version) (*Differ, error) {
 		return nil, ErrGone
 	}
 	readers := [2]reader{{storage: &before.storage}, {storage: &after.storage}}
-	return &Differ{versions: [2]*Version{before, after}, readers: readers}, nil // they close in order
+	d := &Differ{versions: [2]*Version{before, after}, readers: readers} // they close in order
+	d.takeShortcuts()
+	return d, nil
 }
 
 // End ends the lease.
@@ -33,37 +38,6 @@ func (d *Differ) Roots(which int) [2]Trie {
 	return [2]Trie{d.versions[0].tops[which], d.versions[1].tops[which]}
 }
 
-// Warm brings into the cache those records of the arena in which the versions differ. Diff misses the cache at one
-// after another. Taking a whole level at a time lets the processor wait for them all at once. The result means nothing.
-func (d *Differ) Warm() (touched byte) {
-	level, next := make([][2]ref, 0, 256), make([][2]ref, 0, 256)
-	add := func(a, b []byte) {
-		if pair := [2]ref{linkRef(a), linkRef(b)}; pair[0] != pair[1] {
-			next = append(next, pair)
-		}
-	}
-	for which := range 2 {
-		if tops := d.Roots(which); tops[0].hash != tops[1].hash {
-			level = append(level, [2]ref{tops[0].ref, tops[1].ref})
-		}
-	}
-	for ; len(level) > 0; level, next = next, level[:0] {
-		for _, pair := range level {
-			touched += d.readers[0].touch(pair[0]) + d.readers[1].touch(pair[1])
-		}
-		for _, pair := range level {
-			if pair[0].kind() != pair[1].kind() || pair[0].isPack() || pair[0].isPaged() || pair[1].isPaged() {
-				continue
-			}
-			a, b := d.readers[0].record(pair[0], nil), d.readers[1].record(pair[1], nil)
-			for i := range pair[0].links() {
-				add(a[i*linkBytes:], b[i*linkBytes:])
-			}
-		}
-	}
-	return touched
-}
-
 // Diff visits, in order, each tag whose leaf differs between two tries: one of the earlier
 // version, and one of the later. visit must not keep the pointers, or call Diff.
 func (d *Differ) Diff(tries [2]Trie, visit func(before, after *Leaf)) {
@@ -74,6 +48,10 @@ func (d *Differ) diff(a, b *Trie, visit func(before, after *Leaf)) {
 	switch {
 	case a.hash == b.hash:
 	case a.isBranchOrEmpty() && b.isBranchOrEmpty():
+		if to := d.shortcuts[[2]ref{a.ref, b.ref}]; to != nil {
+			d.diff(&to[0], &to[1], visit)
+			return
+		}
 		before, after := d.readers[0].below(a), d.readers[1].below(b)
 		for side := range 2 {
 			d.diff(&before[side], &after[side], visit)

@@ -10,11 +10,12 @@ import (
 // A lane hashes and stores new tries. Several can do so at once, if their tries have no part in common.
 // What is stored, and so every hash, is the same however many there are.
 type lane struct {
-	store  *Store
-	chunks        // as of its last visit to the arena
-	row    row    // that it has to itself
-	used   int    // bytes of that which the arena has yet to count
-	pack   []byte // under construction
+	store     *Store
+	chunks               // as of its last visit to the arena
+	row       row        // that it has to itself
+	used      int        // bytes of that which the arena has yet to count
+	pack      []byte     // under construction
+	shortcuts []shortcut // of the commit under way
 
 	_ [64]byte // so that no two share a line of the cache
 }
@@ -58,6 +59,20 @@ func (ln *lane) allocateBranch() ref {
 	return f.ref(kindBranch, branchBytes) | ref(ln.row.take())
 }
 
+// gatherShortcuts returns those of a commit.
+func (f *Store) gatherShortcuts() *[]shortcut {
+	count := 0
+	for i := range f.lanes {
+		count += len(f.lanes[i].shortcuts)
+	}
+	all := make([]shortcut, 0, count)
+	for i := range f.lanes {
+		all = append(all, f.lanes[i].shortcuts...)
+		f.lanes[i].shortcuts = f.lanes[i].shortcuts[:0]
+	}
+	return &all
+}
+
 // store writes what is new in a trie, in one lane.
 func (f *Store) store(n *merkle.Node) ref {
 	lanes := f.beginLanes(1)
@@ -65,8 +80,8 @@ func (f *Store) store(n *merkle.Node) ref {
 	return lanes[0].keep(n)
 }
 
-// partNodes is the most new nodes that a lane takes at a time. It is what a few updates make.
-const partNodes = 48
+// partNodes is the most new branches and leaves that a lane takes at a time. It is what one or two updates make.
+const partNodes = 64
 
 // storeParts stores all but the tops of some tries, in several lanes. The caller's goroutine is one
 // of them, and takes whatever the others do not get to. So it never waits for one to be scheduled.
@@ -110,7 +125,8 @@ func (f *Store) findParts(n *merkle.Node, parts *[]*merkle.Node) int {
 		below[0], below[1] = n.Child()
 	}
 	sizes := [2]int{f.findParts(below[0], parts), f.findParts(below[1], parts)}
-	size := 1 + sizes[0] + sizes[1]
+	steps, _ := n.Run()
+	size := max(len(steps)/merkle.StepBytes, 1) + sizes[0] + sizes[1]
 	for i := 0; i < len(below) && size > partNodes; i++ {
 		if sizes[i] <= partNodes {
 			f.addPart(below[i], parts)

@@ -72,7 +72,7 @@ func (l *Lister) coldSnapshotContents(h cold.History, size uint64, withUnchanged
 	}
 	file := func(dir format.Stamp, record []byte) error {
 		content, err := undo.FileIn(dir, record)
-		return cmp.Or(err, visit.content(content, false), pace())
+		return cmp.Or(err, visit.content(&content, false), pace())
 	}
 	if err := r.Undo(cold.Keys{}, func(c cold.Change) error { return file(c.Dir, c.Before) }); err != nil || !withUnchanged {
 		return err

@@ -149,12 +149,12 @@ func (co *Cooler) storeUndo(d *runDraft, link *cold.Link, out cold.Sink) error {
 		}
 		content, err := undo.FileIn(c.Dir, c.Before)
 		if c.Dir == undo.TransientDir {
-			err = codec.Decode(c.Before, content)
+			err = codec.Decode(c.Before, &content)
 		} else {
 			err = cmp.Or(err, changes.Add(c))
 		}
 		if content.Levels > 0 {
-			dropped = append(dropped, archive.DroppedFile{Epoch: c.Epoch, Content: *undo.RootOf(content).Content()})
+			dropped = append(dropped, archive.DroppedFile{Epoch: c.Epoch, Content: *undo.RootOf(&content).Content()})
 		}
 		if len(dropped) == archive.FilesPerRecord {
 			flush()

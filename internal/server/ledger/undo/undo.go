@@ -36,9 +36,10 @@ type Log struct {
 	Records []cold.Record
 	// Emptied has the epoch that took all leaves from a directory which had not changed before. The
 	// checkpoint has those leaves, so removing a large tree does not copy it.
-	Emptied map[format.Stamp]uint64
-	touched map[format.Stamp]bool
-	buf     []byte
+	Emptied  map[format.Stamp]uint64
+	touched  map[format.Stamp]bool
+	buf      []byte
+	isSorted bool
 }
 
 func newUndoLog() *Log {
@@ -47,13 +48,38 @@ func newUndoLog() *Log {
 
 func (u *Log) add(c cold.Change) {
 	u.buf = layers.WithCapacity(u.buf, c.RecordBytes())
-	u.Records = append(u.Records, c.Record(u.buf))
+	u.Records, u.isSorted = append(u.Records, c.Record(u.buf)), false
 	u.buf = u.buf[:c.RecordBytes()]
 }
 
 // Sort orders the records by their keys.
 func (u *Log) Sort() {
-	slices.SortFunc(u.Records, func(a, b cold.Record) int { return bytes.Compare(a.Key, b.Key) })
+	if u.isSorted {
+		return
+	}
+	// The start of a key nearly always decides, and a copy of it spares a miss of the cache for each comparison.
+	type start struct {
+		dir, tag uint64
+		record   int
+	}
+	starts := make([]start, len(u.Records))
+	for i, r := range u.Records {
+		starts[i] = start{binary.BigEndian.Uint64(r.Key), binary.BigEndian.Uint64(r.Key[8:]), i}
+	}
+	slices.SortFunc(starts, func(a, b start) int {
+		switch {
+		case a.dir != b.dir:
+			return cmp.Compare(a.dir, b.dir)
+		case a.tag != b.tag:
+			return cmp.Compare(a.tag, b.tag)
+		}
+		return bytes.Compare(u.Records[a.record].Key, u.Records[b.record].Key)
+	})
+	sorted := make([]cold.Record, len(starts))
+	for i, s := range starts {
+		sorted[i] = u.Records[s.record]
+	}
+	u.Records, u.isSorted = sorted, true
 }
 
 // InOrder yields the records by their keys.
@@ -108,7 +134,8 @@ func (d *epochDiffer[T]) addEpoch(e *epoch.Epoch, vectors [2]format.Vector, file
 		}
 	}
 	for slot := range vectors[1].Since(vectors[0]) {
-		counter := binary.AppendUvarint(nil, uint64(vectors[0].At(slot)))
+		var room [binary.MaxVarintLen32]byte
+		counter := binary.AppendUvarint(room[:0], uint64(vectors[0].At(slot)))
 		d.add(cold.Change{Key: NumberedKey(VectorDir, uint32(slot)), Epoch: d.number, Before: counter})
 	}
 	d.addRemovals(e)
@@ -156,8 +183,8 @@ func (d *epochDiffer[T]) compareDir(dir format.Stamp, tries [2]T) {
 		c := layers.ChangedLeaf{LeafKey: layers.LeafKey{Dir: dir, Tag: tag}}
 		for side, leaf := range sides {
 			if len(leaf.record) > 0 && !isEmptied {
-				d.scratch = append(layers.WithCapacity(d.scratch, len(leaf.record)), leaf.record...)
-				c.Records[side] = d.scratch
+				d.scratch = append(d.scratch, leaf.record...) // the earlier records stay where they are
+				c.Records[side] = d.scratch[len(d.scratch)-len(leaf.record):]
 			}
 			if leaf.children != empty {
 				id := layers.IdOf(leaf.record[layers.DirValueAt:])
@@ -205,12 +232,14 @@ func (f fileRoot) Content() *format.Content {
 }
 
 // FileIn returns the content of the file in a directory's record, or one without blocks.
-func FileIn(dir format.Stamp, record []byte) (*format.Content, error) {
-	var e format.Entry
+func FileIn(dir format.Stamp, record []byte) (format.Content, error) {
 	if !isTreeDir(dir) || len(record) == 0 || record[0] != layers.PlainRecord {
-		return &e.Content, nil
+		return format.Content{}, nil
 	}
-	return &e.Content, codec.Decode(record[1:], &e)
+	var e format.Entry
+	c := codec.Reader(record[1:])
+	e.Code(&c)
+	return e.Content, c.Finish()
 }
 
 // addTransients adds the versions that are in no state. A log still shows them, so they keep their blocks.
@@ -222,7 +251,7 @@ func (u *Log) addTransients(e *epoch.Epoch, leaves []layers.ChangedLeaf) {
 	known := make(map[fileRoot]bool, len(written))
 	for _, c := range leaves {
 		if n, err := FileIn(c.Dir, c.Records[1]); err == nil {
-			known[RootOf(n)] = true
+			known[RootOf(&n)] = true
 		}
 	}
 	for i, n := range written {
@@ -236,6 +265,12 @@ func (u *Log) addTransients(e *epoch.Epoch, leaves []layers.ChangedLeaf) {
 // OfVersions returns the log of epochs that are in the tries, as is the one before them.
 func OfVersions(before *epoch.Epoch, epochs []*epoch.Epoch) (*Log, error) {
 	d := newEpochDiffer[triestore.Trie]()
+	const usualRecords = 8 // for a structure
+	structures := 0
+	for _, e := range epochs {
+		structures += len(e.Counted)
+	}
+	d.Records = make([]cold.Record, 0, usualRecords*structures)
 	var differ *triestore.Differ
 	var sides [2]leafSide[triestore.Trie]
 	d.compare = func(tries [2]triestore.Trie, visit func(format.Tag, *[2]leafSide[triestore.Trie])) {
@@ -257,7 +292,6 @@ func OfVersions(before *epoch.Epoch, epochs []*epoch.Epoch) (*Log, error) {
 			if differ, err = triestore.NewDiffer(before.Version, e.Version); err != nil {
 				return nil, err
 			}
-			differ.Warm()
 			d.addEpoch(e, [2]format.Vector{before.State.Vector, e.State.Vector}, differ.Roots(layers.FilesRoot), differ.Roots(layers.RegistryRoot))
 			differ.End()
 			if err := differ.Err(); err != nil {
