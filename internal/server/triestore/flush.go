@@ -51,6 +51,7 @@ func (f *Store) Freeze() *Flush {
 	if f.flush != nil {
 		return nil
 	}
+	f.settle()
 	f.flush = &Flush{store: f, from: f.tip.storage, frozen: f.number, bytes: f.used, roots: f.tip.tops}
 	if f.spill != nil {
 		f.flush.linked = f.spill.linked

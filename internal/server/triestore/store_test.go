@@ -85,7 +85,9 @@ func (p pair) next(t *testing.T, f *Store, seed uint64) pair {
 		t.Fatalf("seed %d: the witness is\n%x, not\n%x (%v)", seed, got, want, w.Err())
 	}
 	plain.Release()
-	p = pair{f.Commit(&w, [2]*merkle.Node{root, p.Roots[1]}, 1+int(seed%4)), edit(new(merkle.Walk), p.twin, seed)}
+	next, finish := f.Commit(&w, [2]*merkle.Node{root, p.Roots[1]}, 1+int(seed%4))
+	finish()
+	p = pair{next, edit(new(merkle.Walk), p.twin, seed)}
 	if p.Roots[0].Hash() != p.twin.Hash() {
 		t.Fatalf("seed %d: the hash differs from the twin's", seed)
 	}
@@ -142,6 +144,7 @@ func TestVersionsMatchTheirTwinsAndNothingLeaks(t *testing.T) {
 	if len(f.chunks) > 4 {
 		t.Errorf("%d chunks were taken: blocks are not reused", len(f.chunks))
 	}
+	f.settle()
 	for _, old := range f.past {
 		f.free(old)
 	}
@@ -160,7 +163,7 @@ func TestLargeVersionsDoNotWaitBehindSmallOnes(t *testing.T) {
 		var w merkle.Walk
 		w.Record()
 		defer w.Release()
-		v = f.Commit(&w, [2]*merkle.Node{w.Set(v.Roots[0], format.Tag{}, merkle.Leaf(format.Tag{}, make([]byte, bytes))), v.Roots[1]}, 1)
+		v, _ = f.Commit(&w, [2]*merkle.Node{w.Set(v.Roots[0], format.Tag{}, merkle.Leaf(format.Tag{}, make([]byte, bytes))), v.Roots[1]}, 1)
 	}
 	for range 5000 {
 		write(1)

@@ -20,10 +20,10 @@ type Writer struct {
 	history *tip.History
 	tree    *tree.Tree
 
-	applying       sync.Mutex // held for the whole of an entry, so that a checkpoint finds the owners at its tip
-	owners         pinOwners
-	demand         replayDemand
-	finishLastWalk func() // returns once that has been released
+	applying  sync.Mutex // held for the whole of an entry, so that a checkpoint finds the owners at its tip
+	owners    pinOwners
+	demand    replayDemand
+	finishing [4]func() // each returns once the walk of one of the last epochs has been released
 }
 
 // NewWriter returns one that adds to a history, and keeps the states in a tree.
@@ -198,11 +198,11 @@ func (b *epochBuilder) keepGrants(grants []format.Grant) {
 
 // end finishes the epoch. Only the last one of an entry is given its items, and so has tickets.
 func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
-	defer b.finishWalk()
+	finishCommit := func() {}
 	e, tree, version := b.Epoch, b.writer.tree, b.before.Version
 	awaitEnding := b.prepareEnding(items, horizon)
 	if len(e.Counted) > 0 && !tree.Halted() {
-		version = tree.Tries.Commit(&b.walk, [2]*merkle.Node{b.apply.Files, b.apply.Registry}, lanesFor(e.Weight))
+		version, finishCommit = tree.Tries.Commit(&b.walk, [2]*merkle.Node{b.apply.Files, b.apply.Registry}, lanesFor(e.Weight))
 	}
 	ending := awaitEnding()
 	if b.form != beforePins {
@@ -214,6 +214,7 @@ func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
 	e.State, e.Raised = new(b.apply.State), b.apply.Raised
 	e.Amendments = b.apply.Amendments
 	e.SetVersion(version)
+	b.finishWalk(finishCommit)
 	return e
 }
 

@@ -31,7 +31,9 @@ func (wr *Writer) ApplyAgain(before, e *epoch.Epoch) error {
 	}
 	version := before.Version
 	if len(e.Counted) > 0 {
-		version = wr.tree.Tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry}, lanesFor(work))
+		var finish func()
+		version, finish = wr.tree.Tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry}, lanesFor(work))
+		finish()
 	}
 	if header, _ := apply.EndAs(&e.Header, &e.Pins); header != e.Header {
 		return fmt.Errorf("epoch %d does not lead to its header", e.Header.Number)

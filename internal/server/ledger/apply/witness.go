@@ -27,7 +27,7 @@ func (d *replayDemand) expectsReplay() bool {
 }
 
 // finishWalk releases the walk, and gives the epoch its Replay. The walk of a large epoch is seen to while the next is applied.
-func (b *epochBuilder) finishWalk() {
+func (b *epochBuilder) finishWalk(finishCommit func()) {
 	e, wr, before := b.Epoch, b.writer, b.before.View()
 	var isKept, isExpected bool
 	if len(e.Counted) > 0 && !wr.tree.Halted() {
@@ -35,10 +35,12 @@ func (b *epochBuilder) finishWalk() {
 		isKept, isExpected = wr.history.Witnesses.Wants(e) && isTight, wr.demand.expectsReplay() && isTight
 	}
 	var witness proof.Witness
-	if wr.finishLastWalk != nil {
-		wr.finishLastWalk()
+	earlier := &wr.finishing[e.Header.Number%uint64(len(wr.finishing))]
+	if *earlier != nil {
+		(*earlier)()
 	}
 	finish := b.inLane(func() {
+		finishCommit()
 		if isKept || isExpected {
 			witness = before.Witness(&b.walk)
 		}
@@ -47,7 +49,7 @@ func (b *epochBuilder) finishWalk() {
 		}
 		b.walk.Release()
 	})
-	if wr.finishLastWalk = finish; lanesFor(e.Weight) == 1 {
+	if *earlier = finish; lanesFor(e.Weight) == 1 {
 		finish()
 	}
 	switch {

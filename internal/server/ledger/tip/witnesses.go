@@ -54,12 +54,13 @@ func (c *WitnessCache) Wants(e *epoch.Epoch) bool {
 	return true
 }
 
-// Add keeps the witness of an epoch that is newer than all others in the cache.
+// Add keeps the witness of one of the newest epochs.
 func (c *WitnessCache) Add(epoch uint64, w proof.Witness) {
 	k := keptWitness{Witness: w, epoch: epoch, made: time.Now()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.kept = append(c.kept, k)
+	i, _ := c.find(epoch)
+	c.kept = slices.Insert(c.kept, i, k)
 	c.bytes += k.size()
 	for c.bytes > heap.Buffer(maxWitnessBytes, 32<<20) {
 		c.dropOldest()
@@ -70,11 +71,15 @@ func (c *WitnessCache) Add(epoch uint64, w proof.Witness) {
 func (c *WitnessCache) Get(epoch uint64) (proof.Witness, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	i, found := slices.BinarySearchFunc(c.kept, epoch, func(k keptWitness, epoch uint64) int { return cmp.Compare(k.epoch, epoch) })
+	i, found := c.find(epoch)
 	if !found {
 		return proof.Witness{}, false
 	}
 	return c.kept[i].Witness, true
+}
+
+func (c *WitnessCache) find(epoch uint64) (int, bool) {
+	return slices.BinarySearchFunc(c.kept, epoch, func(k keptWitness, epoch uint64) int { return cmp.Compare(k.epoch, epoch) })
 }
 
 // Age drops the witnesses that have outlived witnessLife.
