@@ -190,7 +190,7 @@ func (s *sustained) prune(ctx context.Context) {
 	}
 }
 
-// BenchmarkVoucher has a voucher decode and replay signed epochs of a mix, so many in each reply.
+// BenchmarkVoucher has a voucher decode and replay signed epochs of a mix, one in each reply, or up to so many KiB. A node sends 1,024.
 func BenchmarkVoucher(b *testing.B) {
 	defer heap.ForNode()()
 	s := openEstate(b)
@@ -209,9 +209,9 @@ func BenchmarkVoucher(b *testing.B) {
 			updates += len(e.Counted)
 		}
 	}
-	for _, together := range []int{1, 4, 16} {
-		b.Run(fmt.Sprint(together), func(b *testing.B) {
-			replies, bytes := s.encodeReplays(epochs, together), 0
+	for _, kib := range []int{0, 1024, 4096} {
+		b.Run(fmt.Sprint(kib), func(b *testing.B) {
+			replies, bytes := s.encodeReplays(epochs, kib<<10), 0
 			cpu := cpuClock(unix.CLOCK_PROCESS_CPUTIME_ID)
 			for b.Loop() {
 				voucher := start
@@ -243,8 +243,14 @@ func (r *replays) Code(c *codec.Coder) {
 	r.signed.Code(c)
 }
 
-func (s *estate) encodeReplays(epochs []proof.Epoch, together int) (encoded [][]byte) {
-	for some := range slices.Chunk(epochs, together) {
+func (s *estate) encodeReplays(epochs []proof.Epoch, replyBytes int) (encoded [][]byte) {
+	for len(epochs) > 0 {
+		count := 1
+		for bytes := epoch.ReplaySize(&epochs[0]); count < len(epochs) && bytes < replyBytes; count++ {
+			bytes += epoch.ReplaySize(&epochs[count])
+		}
+		some := epochs[:count]
+		epochs = epochs[count:]
 		last := some[len(some)-1].Header
 		signed := format.Checkpoint{Before: s.History.Frontier(last.Number), Header: last}
 		encoded = append(encoded, codec.Encode(&replays{some, *s.History.ConsistencyProof(last.Size(), last.Size()), signed}))
