@@ -186,7 +186,7 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 
 func (a *Audit) goOnFrom(r *verify.Replayer) {
 	a.Head = (&format.Checkpoint{Before: r.Before, Header: r.Header}).Head()
-	a.replayer = r
+	a.replayer, r.Async = r, runInBackground
 }
 
 // consistencyProof returns what the history at a head was at a size that it covers.
