@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -138,7 +137,7 @@ func (c *Client) alarmHook(o Options, command string) func(*Alarm) {
 
 // startCommand does not wait: the command may itself need the home.
 func startCommand(command, homeDir string, a *Alarm) error {
-	cmd := exec.Command("/bin/sh", "-c", command)
+	cmd := shellCommand(command)
 	// If the disk has no room for the log, the output is lost, but somebody is still told.
 	if out, err := os.OpenFile(filepath.Join(homeDir, "on-alarm.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
 		defer out.Close()

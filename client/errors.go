@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/sys/diskspace"
 )
 
 // Refusals. They are verified like any other answer, and nothing was changed.
@@ -110,7 +111,7 @@ type Error struct {
 func (e *Error) Error() string {
 	text := strings.TrimSpace(e.Op + " " + e.Path)
 	switch {
-	case e.Err != nil && (e.Kind == nil || errors.Is(e.Err, e.Kind) || errors.Is(e.Err, syscall.ENOSPC)):
+	case e.Err != nil && (e.Kind == nil || errors.Is(e.Err, e.Kind) || errors.Is(e.Err, diskspace.ErrFull)):
 		return text + ": " + e.Err.Error()
 	case e.Err != nil:
 		return text + ": " + e.Kind.Error() + ": " + e.Err.Error()
@@ -159,7 +160,7 @@ var causes = []struct{ cause, kind error }{
 	{blockrpc.ErrCorrupt, ErrTampering},
 	{blockrpc.ErrBackend, ErrNoAnswer},
 	{blockrpc.ErrFull, ErrNoSpace},
-	{syscall.ENOSPC, ErrNoSpace},
+	{diskspace.ErrFull, ErrNoSpace},
 	{secret.ErrBadName, ErrInvalid},
 	{format.ErrCharter, ErrInvalid},
 	{device.ErrDamaged, ErrBrokenHome},

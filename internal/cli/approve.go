@@ -178,7 +178,7 @@ func isPunctuation(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigi
 
 // askAtTerminal does not read standard input, which may be carrying the requests.
 func (a *app) askAtTerminal(ctx context.Context, b *approval) error {
-	tty, err := os.Open("/dev/tty")
+	tty, err := openKeyboard()
 	if err != nil {
 		return fmt.Errorf("without a terminal, give --fingerprint: %w", err)
 	}

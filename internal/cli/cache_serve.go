@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -91,7 +90,7 @@ func (a *app) readSecret(file string) (string, error) {
 }
 
 func (a *app) serveHTTP(ctx context.Context, store *buildcache.Store, secret string) error {
-	listener, err := net.FileListener(a.move.port)
+	listener, err := a.listenAtKeptPort()
 	if err != nil {
 		return err
 	}

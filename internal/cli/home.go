@@ -54,7 +54,7 @@ func (a *app) usualHome() (string, error) {
 	if home := cmp.Or(a.home, os.Getenv("FORKGUARD_HOME")); home != "" {
 		return a.local(home)
 	}
-	if data := os.Getenv("XDG_DATA_HOME"); filepath.IsAbs(data) {
+	if data := os.Getenv(dataVariable); filepath.IsAbs(data) {
 		return filepath.Join(data, "forkguard"), nil
 	}
 	user, err := os.UserHomeDir()
@@ -287,16 +287,28 @@ func (a *app) askPassphrase(key, variable, prompt string) ([]byte, error) {
 	if text, ok := os.LookupEnv(variable); ok {
 		return []byte(text), nil
 	}
-	tty, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
+	tty, err := openKeyboard()
 	if err != nil {
 		return nil, fmt.Errorf("%s has a passphrase: use a terminal, or set %s", key, variable)
 	}
 	defer tty.Close()
 	a.prompting.Store(true)
 	defer a.prompting.Store(false)
-	fmt.Fprint(tty, prompt)
-	defer fmt.Fprintln(tty)
-	return term.ReadPassword(int(tty.Fd()))
+	return readHidden(tty, prompt)
+}
+
+// openKeyboard opens the user's terminal, whatever the standard streams are.
+func openKeyboard() (*os.File, error) { return os.OpenFile(keyboardFile, os.O_RDWR, 0) }
+
+func readHidden(keyboard *os.File, prompt string) ([]byte, error) {
+	screen, err := os.OpenFile(screenFile, os.O_WRONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer screen.Close()
+	fmt.Fprint(screen, prompt)
+	defer fmt.Fprintln(screen)
+	return term.ReadPassword(int(keyboard.Fd()))
 }
 
 // host takes guests. Those that may never end by themselves are taken only for

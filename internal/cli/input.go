@@ -34,11 +34,13 @@ func (a *app) local(name string) (string, error) {
 		return "", fmt.Errorf("%s: the process that holds this home would open it, and that sees other files than this command does, "+
 			"as from outside a container: use - for standard input or output, or a home of its own", name)
 	case filepath.IsAbs(name):
-		return name, nil
+		return filepath.ToSlash(name), nil
+	case os.IsPathSeparator(name[0]): // On Windows, that is the root of the present drive.
+		return filepath.ToSlash(filepath.VolumeName(a.dir) + name), nil
 	case a.dir == "" || a.guest == nil && !isWorkingDir(a.dir):
 		return "", fmt.Errorf("%s: the working directory has been removed or renamed, or cannot be reached", name)
 	}
-	return a.dir + "/" + name, nil // not cleaned: ".." after a symlink is the kernel's business
+	return filepath.ToSlash(a.dir + "/" + name), nil // not cleaned: ".." after a symlink is the kernel's business
 }
 
 // isWorkingDir reports whether a path still leads there. On a shared file system, getcwd does not know of other machines' renames.

@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -44,7 +43,7 @@ func (a *app) makeDevice(o *client.Options, n newcomer) (_ client.Request, err e
 	o.Passphrase = func() ([]byte, error) { return phrase, nil }
 	host, _ := os.Hostname()
 	host, _, _ = strings.Cut(host, ".")
-	user := cmp.Or(n.user, os.Getenv("USER"))
+	user := cmp.Or(n.user, os.Getenv("USER"), os.Getenv("USERNAME"))
 	if user == "" {
 		return client.Request{}, usagef("say who you are with --user")
 	}
@@ -192,16 +191,14 @@ func choosePassphrase(variable, prompt string) ([]byte, error) {
 	if text := os.Getenv(variable); text != "" {
 		return []byte(text), nil
 	}
-	tty, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
+	tty, err := openKeyboard()
 	if err != nil {
 		return nil, fmt.Errorf("to choose a passphrase use a terminal, or set %s", variable)
 	}
 	defer tty.Close()
 	var typed [2][]byte
 	for i, prompt := range []string{prompt, "Once more: "} {
-		fmt.Fprint(tty, prompt)
-		typed[i], err = term.ReadPassword(int(tty.Fd()))
-		if fmt.Fprintln(tty); err != nil {
+		if typed[i], err = readHidden(tty, prompt); err != nil {
 			return nil, err
 		}
 	}

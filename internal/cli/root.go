@@ -107,10 +107,8 @@ func Main() int {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	a := &app{args: os.Args[1:], stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
-	a.dir, _ = syscall.Getwd()    // unlike $PWD, it leads through no symlink
-	umask := syscall.Umask(0o077) // it cannot be read without being set
-	syscall.Umask(umask)
-	a.umask = fs.FileMode(umask)
+	a.dir, _ = syscall.Getwd() // unlike $PWD, it leads through no symlink
+	a.umask = readUmask()
 	a.columns, _, _ = term.GetSize(int(os.Stderr.Fd()))
 	return a.run(ctx)
 }
@@ -151,7 +149,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no answer from the servers,
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)
 	flags := root.PersistentFlags()
-	flags.StringVar(&a.home, "home", a.home, "this device's `folder` (default $FORKGUARD_HOME, or forkguard in $XDG_DATA_HOME)")
+	flags.StringVar(&a.home, "home", a.home, "this device's `folder` (default $FORKGUARD_HOME, or forkguard in $"+dataVariable+")")
 	flags.DurationVar(&a.timeout, "timeout", 30*time.Second, "how long to wait for each answer from the servers")
 	root.MarkPersistentFlagDirname("home")
 

@@ -212,7 +212,7 @@ func (a *app) agrees(ctx context.Context, question string) bool {
 	if a.columns == 0 {
 		return false
 	}
-	tty, err := os.Open("/dev/tty")
+	tty, err := openKeyboard()
 	if err != nil {
 		return false
 	}

@@ -28,6 +28,7 @@ type move struct {
 	hasHappened bool
 	bookmark    string   // where the command is to go on, or "" until it has begun
 	port        *os.File // on which it serves, or nil
+	address     string   // of that port, as it was asked for
 	luggage     luggage  // or nil
 
 	// These are set where a host runs the command.
@@ -165,7 +166,7 @@ func (a *app) yieldToMount(c *client.Client, claim cmdproxy.Request) {
 
 // keepPort takes a port for as long as the command lasts, unless its guest has lent one.
 func (a *app) keepPort(addr string) (release func(), err error) {
-	if a.move.port != nil {
+	if a.move.address = addr; a.move.port != nil || !cmdproxy.LendsPorts {
 		return func() {}, nil
 	}
 	l, err := net.Listen("tcp", addr)
@@ -175,6 +176,14 @@ func (a *app) keepPort(addr string) (release func(), err error) {
 	defer l.Close()
 	a.move.port, err = l.(*net.TCPListener).File()
 	return func() { a.move.port.Close() }, err
+}
+
+// listenAtKeptPort comes after keepPort, in the process that serves.
+func (a *app) listenAtKeptPort() (net.Listener, error) {
+	if a.move.port == nil {
+		return net.Listen("tcp", a.move.address)
+	}
+	return net.FileListener(a.move.port)
 }
 
 // keptSecret returns a random word that is the same after a move, and whether it is new.

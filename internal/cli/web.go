@@ -38,7 +38,7 @@ address is secret, since the page shows file names. Other commands keep working.
 			}
 			defer release()
 			return a.stayAndMove(cmd, func(ctx context.Context, c *client.Client) error {
-				listener, err := net.FileListener(a.move.port)
+				listener, err := a.listenAtKeptPort()
 				if err != nil {
 					return err
 				}

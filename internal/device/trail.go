@@ -1,10 +1,8 @@
 package device
 
 import (
-	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
@@ -76,22 +74,12 @@ func (w *trailWriter) add(head *format.Checkpoint, parts []verify.Subtree) error
 	return nil
 }
 
-// writeAt runs for most replies, so it makes no new os.File, which takes five more system calls.
 func (w *trailWriter) writeAt(data []byte, offset int64) error {
 	if w.file != nil {
 		_, err := w.file.WriteAt(data, offset)
 		return err
 	}
-	fd, err := syscall.Open(w.path, syscall.O_WRONLY|syscall.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	defer syscall.Close(fd)
-	written, err := syscall.Pwrite(fd, data, offset)
-	if err == nil && written < len(data) {
-		return io.ErrShortWrite
-	}
-	return err
+	return writeFileAt(w.path, data, offset)
 }
 
 // makeRoom leaves a file that is not full.

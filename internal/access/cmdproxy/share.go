@@ -12,9 +12,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
+
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 const (
@@ -49,10 +51,12 @@ type Request struct {
 // FilesID is the same for two processes only if a local path means the same to both:
 // they are one user's, under one root and in one mount namespace.
 func FilesID() string {
-	var root syscall.Stat_t
-	syscall.Stat("/", &root)
+	var root fileid.Stat
+	if info, err := os.Stat("/"); err == nil && runtime.GOOS != "windows" { // where each drive has a root
+		root = fileid.StatOf(info)
+	}
 	namespace, _ := os.Readlink("/proc/self/ns/mnt")
-	return fmt.Sprint(os.Geteuid(), root.Dev, root.Ino, namespace)
+	return fmt.Sprint(os.Geteuid(), root.Device, root.Inode, namespace)
 }
 
 type kind int

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -270,6 +271,7 @@ func (d diskReader) Read(p []byte) (int, error) {
 
 func (r *run) readLink(name string) (state plan.State, target string, err error) {
 	target, err = r.root.Readlink(name)
+	target = filepath.ToSlash(target)
 	return linkState(target), target, r.explain(name, err)
 }
 

@@ -441,7 +441,7 @@ func (r *run) passOver(name string, reason error) {
 
 // local and remote return the two paths of an entry.
 func (r *run) local(name string) string {
-	return strings.TrimSuffix(r.dir, "/") + string(filepath.Separator) + filepath.FromSlash(name)
+	return strings.TrimSuffix(r.dir, "/") + "/" + name
 }
 
 func (r *run) remote(name string) string { return path.Join(r.top, name) }

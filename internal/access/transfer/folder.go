@@ -6,9 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"syscall"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -51,7 +49,7 @@ func (f *Folder) Stage(ctx context.Context, temp, name string, info client.Info)
 
 // Read gives use one whole version of a regular file, and describes that. It starts again if the file changes meanwhile.
 func (f *Folder) Read(name string, use func(io.Reader) error) (fs.FileInfo, error) {
-	return readVersion(f.target.path(name), syscall.O_NOFOLLOW, false, f.target.Observer, func(r io.Reader, _ fs.FileInfo) error { return use(r) })
+	return readVersion(f.target.path(name), noFollow, false, f.target.Observer, func(r io.Reader, _ fs.FileInfo) error { return use(r) })
 }
 
 // CheckName fails for an entry of the saved directory dir whose name is not safe to create on this system.
@@ -100,11 +98,3 @@ func (w Walk) Result() error { return w.w.result() }
 
 // Fail ends the walk, whatever the error concerns.
 func (w Walk) Fail(err error) { w.w.fail(err) }
-
-// SavedMode returns the mode to save a local entry with. It is nil on Windows, whose modes say nothing of who may read.
-func SavedMode(local fs.FileMode) *fs.FileMode {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	return new(local & modeBits)
-}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // GetFile copies f, the file or symlink at name, to the path local, or into it if
@@ -259,7 +260,7 @@ func (g *getter) getEntry(dir string, siblings *siblings, info *client.Info, may
 // checkName distrusts other users: servers cannot see names, so nothing but
 // the writer's own client has checked them.
 func checkName(dir, name string) error {
-	if name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00") {
+	if name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00") || !isPlainName(name) {
 		return fmt.Errorf("%s holds an entry named %q, which is not safe to create", dir, name)
 	}
 	return nil
@@ -304,10 +305,7 @@ func (g *getter) makeDir(local string, info client.Info) error {
 	return nil
 }
 
-func isAnothers(info fs.FileInfo) bool {
-	stat, ok := info.Sys().(*syscall.Stat_t)
-	return !ok || int(stat.Uid) != os.Geteuid()
-}
+func isAnothers(info fs.FileInfo) bool { return fileid.StatOf(info).IsAnothers }
 
 func (g *getter) finishDir(dir madeDir) error {
 	return cmp.Or(

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // getLeaf brings a file or a symlink up to date. old is what is there now, if anything, and no folder.
@@ -66,14 +67,14 @@ func (g *getter) keepLink(local string, info *client.Info, old fs.FileInfo) (boo
 }
 
 func hasAttributes(info fs.FileInfo, mode fs.FileMode, modTime time.Time) bool {
-	return info.Mode()&modeBits == mode && info.ModTime().Equal(modTime)
+	return hasMode(info, mode) && isSameTime(info.ModTime(), modTime)
 }
 
 // keepFile reads all of a file, as put does, and sets its attributes if its bytes are the saved ones.
 func (g *getter) keepFile(local string, info *client.Info, old fs.FileInfo) (bool, error) {
 	mode := fetchedMode(info.Mode)
 	isUpToDate := hasAttributes(old, mode, info.ModTime)
-	if stat, ok := old.Sys().(*syscall.Stat_t); !isUpToDate && (!ok || stat.Nlink > 1) {
+	if !isUpToDate && fileid.StatOf(old).Links != 1 {
 		return false, nil // its other names may be outside the target
 	}
 	file, err := fromDisk(g.observer, func() (*os.File, error) { return g.reopen(local, old) })

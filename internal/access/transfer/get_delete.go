@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -53,7 +52,7 @@ func (g *getter) noteExtras(name, local string, listing client.Listing) error {
 }
 
 func (g *getter) readDir(local string) ([]fs.DirEntry, error) {
-	dir, err := g.root.OpenFile(local, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	dir, err := g.root.OpenFile(local, os.O_RDONLY|onlyDir, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -184,7 +184,7 @@ func (all Patterns) Match(relative string, isDir bool) bool {
 	if len(all) == 0 {
 		return false
 	}
-	p := all.first(newSubject(relative, isDir))
+	p := all.first(newSubject(filepath.ToSlash(relative), isDir))
 	return p != nil && !p.includes
 }
 

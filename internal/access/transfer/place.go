@@ -9,15 +9,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/diskspace"
 )
 
 const partialPrefix = ".forkguard-partial-"
@@ -45,7 +43,7 @@ func (t *target) place(ctx context.Context, name string, f *client.File) error {
 func (t *target) stage(ctx context.Context, name string, f *client.File) (temp string, err error) {
 	temp = temporaryBeside(name)
 	err = t.tryToStage(ctx, temp, name, f)
-	if errors.Is(err, syscall.ENOSPC) && t.client.MakeRoom(f.Info().Size) {
+	if errors.Is(err, diskspace.ErrFull) && t.client.MakeRoom(f.Info().Size) {
 		t.Observer.Found(f.Info().Size)
 		err = t.tryToStage(ctx, temp, name, f)
 	}
@@ -240,19 +238,4 @@ func fetchedLinkTimes(saved time.Time) []time.Time {
 		micro.Add(time.Microsecond),
 		saved.Truncate(time.Second).Add(2 * time.Second),
 	}
-}
-
-// setModTime differs from Chtimes in that it does not follow a symlink.
-func (t *target) setModTime(name string, modTime time.Time) error {
-	dir, err := t.root.Open(filepath.Dir(name))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	stamp := unix.NsecToTimespec(modTime.UnixNano())
-	err = unix.UtimesNanoAt(int(dir.Fd()), filepath.Base(name), []unix.Timespec{stamp, stamp}, unix.AT_SYMLINK_NOFOLLOW)
-	if err != nil {
-		return &fs.PathError{Op: "utimes", Path: name, Err: err}
-	}
-	return nil
 }

@@ -85,8 +85,9 @@ func realPath(local string) (string, error) {
 		}
 		local = dir + "/" + local
 	}
-	real := "/"
-	for name := range strings.SplitSeq(local, "/") {
+	volume := filepath.VolumeName(local)
+	real := volume + string(filepath.Separator)
+	for name := range strings.SplitSeq(filepath.ToSlash(local[len(volume):]), "/") {
 		real = filepath.Join(real, name) // one that is missing may be made, and left again by ".."
 		resolved, err := filepath.EvalSymlinks(real)
 		if err == nil {
@@ -101,7 +102,7 @@ func realPath(local string) (string, error) {
 // checkAbove fails if a local path is in a private folder, or is one, unless it is in that folder's child of the name except.
 func checkAbove(local, except string) error {
 	dir, err := realPath(local)
-	for child := ""; err == nil && child != "/"; dir = filepath.Dir(dir) {
+	for child := ""; err == nil && child != dir; dir = filepath.Dir(dir) {
 		if except == "" || filepath.Base(child) != except {
 			err = checkFolderIsNotPrivate(dir)
 		}

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -229,7 +228,7 @@ func (p *putter) setTop(name string, info fs.FileInfo) error {
 // updateDir gives old, and no other directory, the attributes of a local one. A mode that is right is not set again, since a colleague may change it meanwhile.
 func updateDir(name string, info fs.FileInfo, old *client.Info) client.Change {
 	attr := AttrOf(info)
-	if *attr.Mode == old.Mode&modeBits {
+	if hasMode(info, old.Mode&modeBits) {
 		attr.Mode = nil
 	}
 	return client.SetAttr(name, attr).IfID(old.ID)
@@ -340,11 +339,11 @@ func (p *putter) noteStale(dir string) {
 
 // keep brings the attributes of an entry that is otherwise the same up to date.
 func (p *putter) keep(name string, info fs.FileInfo, old *client.Info) {
-	sameTime := old.ModTime.Equal(info.ModTime())
+	sameTime := isSameTime(info.ModTime(), old.ModTime)
 	if old.Mode.Type() == fs.ModeSymlink { // see fetchedLinkTimes
 		sameTime = old.ModTime.UnixMicro() == info.ModTime().UnixMicro()
 	}
-	if old.Mode&modeBits == info.Mode()&modeBits && sameTime {
+	if hasMode(info, old.Mode&modeBits) && sameTime {
 		return
 	}
 	if name == p.top {
@@ -357,7 +356,9 @@ func (p *putter) keep(name string, info fs.FileInfo, old *client.Info) {
 	e := edit{name: name, changes: []client.Change{client.SetAttr(name, AttrOf(info))}, report: p.change(SetAttributes, name, info)}
 	if old.IsLinked() {
 		own := *old
-		own.Mode = old.Mode.Type() | info.Mode()&modeBits
+		if mode := SavedMode(info.Mode()); mode != nil {
+			own.Mode = old.Mode.Type() | *mode
+		}
 		own.ModTime = info.ModTime()
 		e = p.creation(name, info, old, client.Recreate(name, own))
 	}
@@ -487,7 +488,7 @@ func (p *putter) putFile(local, name string, old *client.Info) error {
 		return p.send(local, name, old)
 	}
 	var same bool
-	info, err := readVersion(local, syscall.O_NOFOLLOW, p.growing, p.observer, func(r io.Reader, info fs.FileInfo) (err error) {
+	info, err := readVersion(local, noFollow, p.growing, p.observer, func(r io.Reader, info fs.FileInfo) (err error) {
 		same, err = p.unchanged(local, r, info, old)
 		return err
 	})
@@ -548,7 +549,7 @@ func (p *putter) upload(local, name string) (*client.Content, fs.FileInfo, error
 		return nil, nil, err
 	}
 	var content *client.Content
-	info, err := readVersion(local, syscall.O_NOFOLLOW, p.growing, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
+	info, err := readVersion(local, noFollow, p.growing, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
 		if !p.DryRun {
 			content, err = Upload(p.ctx, p.client, name, local, r, p.observer)
 		} else if holdsKey(p.client, readSmall(local)) {

@@ -6,7 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"syscall"
+
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // ErrChanged is why a file is not saved that did not hold still while it was read.
@@ -103,6 +104,5 @@ func (r *steadyReader) check() error {
 
 // isMadeOnReading reports whether a file whose size is wrong looks like those of /proc and /sys.
 func isMadeOnReading(info fs.FileInfo) bool {
-	stat, ok := info.Sys().(*syscall.Stat_t)
-	return ok && stat.Blocks == 0 && (info.Size() == 0 || info.Size() == int64(os.Getpagesize()))
+	return fileid.StatOf(info).HasNoBlocks && (info.Size() == 0 || info.Size() == int64(os.Getpagesize()))
 }

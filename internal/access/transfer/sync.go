@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
 )
 
 // Sync says how a tree that is there already is brought up to date. These stay true in both directions:
@@ -55,7 +56,7 @@ func newChange(action Action, relative string, mode fs.FileMode, size int64) Cha
 	if !mode.IsRegular() {
 		size = 0
 	}
-	return Change{action, relative, mode.Type(), size}
+	return Change{action, filepath.ToSlash(relative), mode.Type(), size}
 }
 
 var errHoldsMore = errors.New("is a directory, and holds entries that are not to be deleted")

@@ -18,7 +18,7 @@ import (
 
 // AttrOf returns what is kept of a local file's attributes.
 func AttrOf(info fs.FileInfo) client.Attr {
-	return client.Attr{Mode: new(info.Mode() & modeBits), ModTime: new(info.ModTime())}
+	return client.Attr{Mode: SavedMode(info.Mode()), ModTime: new(info.ModTime())}
 }
 
 // IsSpecial reports whether a mount has made an entry as a FIFO, a socket or a device. Contents make a file of it.

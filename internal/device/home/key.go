@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/keyfile"
 	"forkguard.dev/forkguard/internal/sys/durable"
+	"forkguard.dev/forkguard/internal/sys/filelock"
+	"forkguard.dev/forkguard/internal/sys/owneronly"
 )
 
 const keyFile = "key"
@@ -18,7 +19,7 @@ func (d Dir) Create(key format.PrivateKey, passphrase []byte, s *Settings) error
 	if err := durable.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
-	unlock, _ := d.lockFolder(syscall.LOCK_EX)
+	unlock, _ := d.lockFolder(filelock.Wait)
 	defer unlock()
 	if d.unfinished() {
 		os.Remove(d.path(keyFile))
@@ -30,7 +31,7 @@ func (d Dir) Create(key format.PrivateKey, passphrase []byte, s *Settings) error
 	if err != nil {
 		return err
 	}
-	err = errors.Join(f.Close(), os.Chmod(string(d), 0o700), d.writeSettings(s))
+	err = errors.Join(f.Close(), owneronly.Folder(string(d)), d.writeSettings(s))
 	if err == nil {
 		err = d.writeKey(key, passphrase) // last, since it finishes the home
 	}
@@ -53,19 +54,18 @@ func (d Dir) unfinished() bool {
 
 // lockFolder makes those who change the key or the settings take turns, and lets
 // readers wait for them. Where folders cannot be locked, it does nothing.
-func (d Dir) lockFolder(how int) (unlock func(), err error) {
-	f, err := os.Open(string(d))
+func (d Dir) lockFolder(lock func(*os.File) error) (unlock func(), err error) {
+	f, err := filelock.OpenFolder(string(d))
 	if err != nil {
 		return func() {}, err
 	}
-	for syscall.Flock(int(f.Fd()), how) == syscall.EINTR {
-	}
+	lock(f)
 	return func() { f.Close() }, nil
 }
 
 // SetKey writes the key, as an age file if the passphrase is not empty.
 func (d Dir) SetKey(key format.PrivateKey, passphrase []byte) error {
-	unlock, _ := d.lockFolder(syscall.LOCK_EX)
+	unlock, _ := d.lockFolder(filelock.Wait)
 	defer unlock()
 	if err := d.writeKey(key, passphrase); err != nil {
 		return fmt.Errorf("%w; either the old passphrase or the new one may now be in force", err)

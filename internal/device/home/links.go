@@ -11,9 +11,8 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"forkguard.dev/forkguard/internal/sys/durable"
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 const linksFile = "fetched-links"
@@ -42,10 +41,9 @@ func identify(target string, link fs.FileInfo) string {
 
 // identifyOwn returns what the record knows the user's own symlink by: its id, and its
 // inode and time of change, which no fetched link can be given.
-func identifyOwn(path, id string) (string, error) {
-	var stat unix.Stat_t
-	err := unix.Lstat(path, &stat)
-	return fmt.Sprintf("own:%x:%x:%s", stat.Ino, stat.Ctim.Nano(), id), err
+func identifyOwn(link fs.FileInfo, id string) string {
+	stat := fileid.StatOf(link)
+	return fmt.Sprintf("own:%x:%x:%s", stat.Inode, stat.ChangeTime, id)
 }
 
 // has reads the file if it has not done so yet. l.mu is held.
@@ -67,15 +65,14 @@ func (l *FetchedLinks) has(id string) (bool, error) {
 	return l.known[id], nil
 }
 
-// isFetched reports whether the symlink at a path may be one of them. l.mu is held.
-func (l *FetchedLinks) isFetched(path, target string, link fs.FileInfo) (bool, error) {
+// isFetched reports whether a symlink may be one of them. l.mu is held.
+func (l *FetchedLinks) isFetched(target string, link fs.FileInfo) (bool, error) {
 	id := identify(target, link)
 	fetched, err := l.has(id)
 	if !fetched {
 		return false, err
 	}
-	own, err := identifyOwn(path, id)
-	return !l.known[own], err
+	return !l.known[identifyOwn(link, id)], nil
 }
 
 // Add records a symlink, durably. Call it before the link gets its name.
@@ -102,7 +99,7 @@ const maxLinks = 255
 func (l *FetchedLinks) Check(path string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at, rest := "/", path // at holds no symlink
+	at, rest := cutRoot(path) // at holds no symlink
 	for links := 0; rest != ""; {
 		var name string
 		name, rest, _ = strings.Cut(rest, "/")
@@ -119,7 +116,7 @@ func (l *FetchedLinks) Check(path string) error {
 		if err != nil {
 			return err
 		}
-		fetched, err := l.isFetched(next, target, info)
+		fetched, err := l.isFetched(target, info)
 		if err != nil {
 			return err
 		}
@@ -132,9 +129,15 @@ func (l *FetchedLinks) Check(path string) error {
 			return &fs.PathError{Op: "open", Path: path, Err: syscall.ELOOP}
 		}
 		if filepath.IsAbs(target) {
-			at = "/"
+			at, target = cutRoot(target)
 		}
-		rest = target + "/" + rest
+		rest = filepath.ToSlash(target) + "/" + rest
 	}
 	return nil
+}
+
+// cutRoot returns the root of an absolute path's disk, and the rest with slashes.
+func cutRoot(path string) (root, rest string) {
+	volume := filepath.VolumeName(path)
+	return volume + string(filepath.Separator), filepath.ToSlash(path[len(volume):])
 }

@@ -14,6 +14,7 @@ import (
 	"filippo.io/age"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/owneronly"
 )
 
 // A Kind starts the line, so that no key passes for one with another job.
@@ -35,7 +36,7 @@ const (
 var (
 	ErrPassphrase = errors.New("wrong passphrase")
 	ErrNoKey      = errors.New("it is not a key")
-	ErrExposed    = errors.New("others may read it; chmod it to 600")
+	ErrExposed    = errors.New("others may read it; " + owneronly.Advice)
 )
 
 // Encode returns the contents of a key's file. An empty passphrase is none.
@@ -110,7 +111,7 @@ func readPrivate(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().IsRegular() && info.Mode().Perm()&0o077 != 0 {
+	if info.Mode().IsRegular() && owneronly.IsOpen(f, info) {
 		return nil, ErrExposed
 	}
 	return io.ReadAll(io.LimitReader(f, maxSize))

@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/device/keyfile"
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/sys/durable"
+	"forkguard.dev/forkguard/internal/sys/owneronly"
 )
 
 // New returns a random key.
@@ -43,7 +44,7 @@ func Write(path string, key format.PrivateKey, passphrase []byte) error {
 	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	f, err := owneronly.Create(path)
 	if err != nil {
 		return err
 	}

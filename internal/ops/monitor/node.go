@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"slices"
-	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -16,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/raftlog/wal"
+	"forkguard.dev/forkguard/internal/sys/diskspace"
 	"forkguard.dev/forkguard/internal/sys/latency"
 )
 
@@ -38,8 +38,7 @@ func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
 }
 
 func nodeMetrics(s node.Stats, dataDir string) []metric {
-	var disk syscall.Statfs_t
-	syscall.Statfs(dataDir, &disk) // zeros if it fails
+	free, size := diskspace.Of(dataDir)
 	order, front, blocks := s.Log, s.Frontend, s.Blocks
 	return []metric{
 		{"ready", boolValue(order.Ready), "1 if the node has caught up and is in touch with a leader."},
@@ -77,8 +76,8 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 		{"collection_failing", boolValue(s.CollectionFailing), "1 if the last round of garbage collection failed."},
 		{"drained", boolValue(s.Drained()), "1 if the node is leaving, and others have its blocks and its vote."},
 		{"disk_full", boolValue(blocks.Full), "1 if the disk is down to its reserve."},
-		{"disk_bytes", float64(disk.Blocks) * float64(disk.Bsize), "Size of the disk."},
-		{"disk_free_bytes", float64(disk.Bavail) * float64(disk.Bsize), "Free space on the disk."},
+		{"disk_bytes", float64(size), "Size of the disk."},
+		{"disk_free_bytes", float64(free), "Free space on the disk."},
 	}
 }
 

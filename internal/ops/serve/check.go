@@ -12,8 +12,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/blocks"
@@ -42,8 +40,8 @@ func checkZone(zone string) error {
 
 // writable looks at dir, or else at the folder that it would be made in.
 func writable(dir string) error {
-	err := unix.Access(dir, unix.W_OK)
-	if parent := filepath.Dir(dir); err == unix.ENOENT && parent != dir {
+	err := mayWrite(dir)
+	if parent := filepath.Dir(dir); os.IsNotExist(err) && parent != dir {
 		return writable(parent)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", dir, err)

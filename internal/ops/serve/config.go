@@ -88,6 +88,9 @@ zone = %q
 // Init prepares a node's folder, and keeps whatever is there. addr is where
 // others will reach the node.
 func Init(dir, addr, listen, zone string) (client.NodeInfo, error) {
+	if err := checkSystem(); err != nil {
+		return client.NodeInfo{}, err
+	}
 	if host, _, _ := net.SplitHostPort(addr); host == "" || checkAddr("addr", addr) != nil {
 		return client.NodeInfo{}, badField("addr", "%q is not an address", addr, "give the HOST:PORT at which others will reach this node, such as fg1.example.com:7400")
 	}
@@ -139,6 +142,9 @@ func ParseNode(text string) (n client.NodeInfo, err error) {
 
 // Load reads the configuration in a node's folder. It need not have one.
 func Load(dir string) (*Config, error) {
+	if err := checkSystem(); err != nil {
+		return nil, err
+	}
 	c := &Config{Genesis: "genesis", Data: "data", LogFormat: "text", LogLevel: "info", dir: dir}
 	path := c.path(configName)
 	text, err := os.ReadFile(path)

@@ -3,10 +3,8 @@ package wire
 import (
 	"container/list"
 	"errors"
-	"net"
 	"runtime"
 	"sync"
-	"syscall"
 )
 
 var errAbandoned = errors.New("the peer gave up before its handshake had a turn")
@@ -72,22 +70,4 @@ func (s *untrustedSocket) endTurn() {
 func (s *untrustedSocket) Write(b []byte) (int, error) {
 	s.endTurn()
 	return s.Conn.Write(b)
-}
-
-// hasHungUp reports whether a socket is known to bring nothing more. It does not wait.
-func hasHungUp(socket net.Conn) bool {
-	system, ok := socket.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	raw, err := system.SyscallConn()
-	if err != nil {
-		return true
-	}
-	var ended bool
-	err = raw.Control(func(fd uintptr) {
-		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-		ended = err == nil && n == 0 || err == syscall.ECONNRESET
-	})
-	return ended || err != nil
 }

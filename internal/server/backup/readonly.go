@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -48,7 +47,7 @@ func (readOnly) Lock(name string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.FcntlFlock(f.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_RDLCK}); err != nil {
+	if err := lockForReading(f); err != nil {
 		f.Close()
 		return nil, fmt.Errorf("cannot lock %s; is a backup being made there? %w", name, err)
 	}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"runtime"
-	"syscall"
 )
 
 // WriteFile replaces the file at path with one that only its owner can read.
@@ -27,7 +25,7 @@ func Replace(path string, data []byte) (*os.File, error) {
 // ReplaceWith is Replace for contents that depend on the new file itself. That
 // exists, under another name, when contents is called.
 func ReplaceWith(path string, contents func(newFile string) []byte) (*os.File, error) {
-	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	f, err := create(path + ".new")
 	if err != nil {
 		return nil, err
 	}
@@ -35,11 +33,11 @@ func ReplaceWith(path string, contents func(newFile string) []byte) (*os.File, e
 		err = f.Sync()
 	}
 	if err == nil {
-		err = Rename(f.Name(), path)
+		f, err = renameOpen(f, path)
 	}
 	if err != nil {
 		f.Close()
-		os.Remove(f.Name())
+		os.Remove(path + ".new")
 		return nil, err
 	}
 	return f, nil
@@ -55,7 +53,7 @@ func Rename(from, to string) error {
 
 // SyncDir makes the names in a folder outlive a crash.
 func SyncDir(path string) error {
-	dir, err := os.Open(path)
+	dir, err := openDir(path)
 	if err != nil {
 		return err
 	}
@@ -64,15 +62,12 @@ func SyncDir(path string) error {
 
 // SyncDirIn is SyncDir for a folder of the user's, whose disk may not offer that.
 func SyncDirIn(root *os.Root, name string) error {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	dir, err := root.Open(name)
+	dir, err := openDirIn(root, name)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	if err := dir.Sync(); !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINVAL) {
+	if err := dir.Sync(); !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, errNotOffered) {
 		return err
 	}
 	return nil

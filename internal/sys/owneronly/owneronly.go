@@ -1,0 +1,2 @@
+// Package owneronly closes files and folders to other accounts.
+package owneronly
