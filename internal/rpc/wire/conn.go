@@ -36,6 +36,13 @@ var (
 
 type buffer struct{ bytes []byte }
 
+// release gives back one of buffers.
+func (b *buffer) release() {
+	if b.bytes = b.bytes[:0]; cap(b.bytes) <= 8<<20 {
+		buffers.Put(b)
+	}
+}
+
 // A Kind says what a frame holds. Each service numbers its own.
 type Kind uint8
 
@@ -98,6 +105,17 @@ func (c *Conn) Send(kind Kind, v codec.Value) error {
 	if c.err != nil {
 		return c.err
 	}
+	if err := c.enqueue(kind, v); err != nil {
+		return err
+	}
+	if !c.writing {
+		c.flush()
+	}
+	return c.err
+}
+
+// enqueue is called with c.mu held.
+func (c *Conn) enqueue(kind Kind, v codec.Value) error {
 	if c.queued == nil {
 		c.queued = buffers.Get().(*buffer)
 	}
@@ -109,10 +127,7 @@ func (c *Conn) Send(kind Kind, v codec.Value) error {
 		return fmt.Errorf("a message of %d bytes is too large to send", size)
 	}
 	binary.BigEndian.PutUint32(b.bytes[start:], uint32(size))
-	if !c.writing {
-		c.flush()
-	}
-	return c.err
+	return nil
 }
 
 // flush writes until nothing is queued. It is called with c.mu held.
@@ -124,9 +139,7 @@ func (c *Conn) flush() {
 		c.drained.Broadcast()
 		c.mu.Unlock()
 		err := c.write(out.bytes)
-		if out.bytes = out.bytes[:0]; cap(out.bytes) <= 8<<20 {
-			buffers.Put(out)
-		}
+		out.release()
 		c.mu.Lock()
 		c.err = err
 	}

@@ -127,7 +127,7 @@ func (e *Endpoint) DialAny(ctx context.Context, addr string, s Service) (*Conn, 
 	if err != nil {
 		return nil, err
 	}
-	socket := socket.Direct(dialled)
+	socket := withHaste(socket.Direct(dialled))
 	return handshake(ctx, socket, newTLSStream(tls.Client, socket, e.config(s)))
 }
 

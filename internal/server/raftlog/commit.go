@@ -33,7 +33,7 @@ func (l *Log) announceSynced() {
 	l.announced = l.synced
 	for _, id := range l.voters.ids {
 		if id != l.cfg.Self && id != l.leader.id {
-			l.send(id, message{syncedIndex: new(l.announced)})
+			l.sendAtUnlock(id, message{syncedIndex: new(l.announced)})
 		}
 	}
 }

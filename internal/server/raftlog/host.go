@@ -54,6 +54,7 @@ type pacer interface {
 // A connection is a *wire.Conn.
 type connection interface {
 	Send(kind wire.Kind, v codec.Value) error
+	TrySend(kind wire.Kind, v codec.Value) bool
 	Recv() (wire.Kind, []byte, error)
 	Close() error
 }

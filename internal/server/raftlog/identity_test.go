@@ -156,6 +156,8 @@ func (c *slowToClose) Send(wire.Kind, codec.Value) error {
 	return nil
 }
 
+func (c *slowToClose) TrySend(kind wire.Kind, v codec.Value) bool { return c.Send(kind, v) == nil }
+
 func (c *slowToClose) Recv() (wire.Kind, []byte, error) {
 	<-c.ctx.Done()
 	return 0, nil, net.ErrClosed

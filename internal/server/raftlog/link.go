@@ -3,6 +3,7 @@ package raftlog
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,8 @@ import (
 
 const (
 	maxLinkQueue   = 64 << 20
-	maxLinkFrame   = 1 << 20 // unless one message is larger
+	maxLinkFrame   = 1 << 20  // unless one message is larger
+	maxPush        = 64 << 10 // larger frames are better encrypted side by side
 	dialTimeout    = time.Second
 	redialInterval = 20 * time.Millisecond
 	probeInterval  = 200 * time.Millisecond
@@ -68,9 +70,13 @@ type link struct {
 	roundTrip atomic.Int64 // how long the last probe took, or 0 without a connection
 
 	mu     sync.Mutex
-	queue  []message
+	queue  messages
 	queued int
 	hangUp context.CancelFunc // ends the outbound connection, if there has been one
+	// idle is the outbound connection while its writer has nothing to do. Whoever brings an event may then write to it: see push.
+	idle        connection
+	probed      time.Time // when the last probe was sent
+	unconfirmed int       // the bytes since then
 	// slowness is how often the time allowed for bytes has been doubled. With a fixed time,
 	// a slow network or processor would have the same frame given up and sent again for ever.
 	slowness int
@@ -137,6 +143,7 @@ func (k *link) disconnect() {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.idle = nil
 	if k.hangUp != nil {
 		k.hangUp()
 	}
@@ -144,9 +151,53 @@ func (k *link) disconnect() {
 
 // send queues m, unless too much is waiting for that peer.
 func (l *Log) send(to format.NodeID, m message) bool {
+	k := l.enqueue(to, m)
+	if k != nil {
+		k.wake.raise()
+	}
+	return k != nil
+}
+
+// sendAtUnlock is send for the messages that every entry waits for. To wake a link's
+// writer costs more than the write, so unlock tries that itself, once it has let go of l.mu.
+func (l *Log) sendAtUnlock(to format.NodeID, m message) bool {
+	k := l.enqueue(to, m)
+	if k != nil && !slices.Contains(l.unpushed, k) {
+		l.unpushed = append(l.unpushed, k)
+	}
+	return k != nil
+}
+
+// unlockAndPush lets go of l.mu, and then pushes what sendAtUnlock has queued.
+func (l *Log) unlockAndPush() {
+	links := append(make([]*link, 0, 2*MaxVoters), l.unpushed...)
+	l.unpushed = l.unpushed[:0]
+	l.mu.Unlock()
+	for _, k := range links {
+		k.push(l.host.now())
+	}
+}
+
+// push writes the queue if that takes no waiting, and else leaves it to the writer. So it does when a probe is due.
+func (k *link) push(now time.Time) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch {
+	case len(k.queue) == 0:
+	case k.idle != nil && k.queued <= maxPush && now.Sub(k.probed) <= probeInterval && k.idle.TrySend(kindData, &k.queue):
+		k.unconfirmed += k.queued
+		clear(k.queue)
+		k.queue, k.queued = k.queue[:0], 0
+	default:
+		k.wake.raise()
+	}
+}
+
+// enqueue returns the link that has taken m, or nil.
+func (l *Log) enqueue(to format.NodeID, m message) *link {
 	p := l.peers[to]
 	if p == nil || l.ctx.Err() != nil {
-		return false
+		return nil
 	}
 	if m.report != nil {
 		m.report.to = to
@@ -162,17 +213,39 @@ func (l *Log) send(to format.NodeID, m message) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.queued+m.size() > maxLinkQueue {
-		return false
+		return nil
 	}
 	k.queue, k.queued = append(k.queue, m), k.queued+m.size()
-	k.wake.raise()
-	return true
+	return k
 }
 
-// take removes a frame's worth of messages from the queue.
+// setIdle lets others write to conn, unless it is nil or has been hung up.
+func (k *link) setIdle(ctx context.Context, conn connection) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.idle = conn; ctx.Err() != nil {
+		k.idle = nil
+	}
+}
+
+// countFrame returns the probe that a frame of that size should be, or nil.
+func (k *link) countFrame(size int, mayProbe bool, now time.Time) *probe {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.unconfirmed += size
+	if isDue := size > maxLinkFrame || now.Sub(k.probed) > probeInterval; !isDue || !mayProbe {
+		return nil
+	}
+	p := &probe{now, k.unconfirmed}
+	k.probed, k.unconfirmed = now, 0
+	return p
+}
+
+// take removes a frame's worth of messages from the queue. Nothing is pushed until the next setIdle.
 func (k *link) take() (ms messages, size int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.idle = nil
 	n := 0
 	for ; n < len(k.queue) && size < maxLinkFrame; n++ {
 		size += k.queue[n].size()
@@ -222,6 +295,7 @@ func (l *Log) linkLoop(p *peer, k *link) {
 		hangUp()
 		k.mu.Lock()
 		k.queue, k.queued = nil, 0
+		k.probed, k.unconfirmed = time.Time{}, 0
 		k.mu.Unlock()
 		l.mu.Lock()
 		l.raft.ReportUnreachable(raftID(p.id))
@@ -253,9 +327,8 @@ func (l *Log) writeLink(ctx context.Context, k *link, conn connection) {
 			k.confirmed(probing.Swap(nil), l.host.now())
 		}
 	})
-	var probed time.Time
-	unconfirmed := 0
-	for l.host.await(ctx, k.wake) {
+	defer k.setIdle(ctx, nil)
+	for ; l.host.await(ctx, k.wake); k.setIdle(ctx, conn) {
 		ms, size := k.take()
 		if ctx.Err() != nil {
 			return // The peer may have moved, and conn is only closed in the background.
@@ -264,13 +337,10 @@ func (l *Log) writeLink(ctx context.Context, k *link, conn connection) {
 			continue
 		}
 		kind := kindData
-		unconfirmed += size
-		if (size > maxLinkFrame || l.host.now().Sub(probed) > probeInterval) && probing.Load() == nil {
-			probed = l.host.now()
-			probing.Store(&probe{probed, unconfirmed})
-			watchdog.Reset(k.patience(unconfirmed))
+		if p := k.countFrame(size, probing.Load() == nil, l.host.now()); p != nil {
+			probing.Store(p)
+			watchdog.Reset(k.patience(p.size))
 			kind = kindProbe
-			unconfirmed = 0
 		}
 		blocked.Reset(stallTimeout + k.patience(size))
 		if conn.Send(kind, &ms) != nil {

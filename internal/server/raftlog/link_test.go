@@ -64,6 +64,8 @@ func (c cloggedConn) Send(kind wire.Kind, _ codec.Value) error {
 	return net.ErrClosed
 }
 
+func (cloggedConn) TrySend(wire.Kind, codec.Value) bool { return false }
+
 func (c cloggedConn) Recv() (wire.Kind, []byte, error) {
 	select {
 	case <-c.probed:

@@ -176,6 +176,7 @@ type Log struct {
 	given      Roster // by that call
 	heard      Roster // the best that a peer has sent
 	peers      map[format.NodeID]*peer
+	unpushed   []*link // see sendAtUnlock
 
 	leader            leadership
 	acked             position // the last one acknowledged since the leader's heartbeat

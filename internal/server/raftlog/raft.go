@@ -70,7 +70,7 @@ func (l *Log) startRaft() {
 
 // unlock carries out whatever follows from the changes made under l.mu.
 func (l *Log) unlock() {
-	defer l.mu.Unlock()
+	defer l.unlockAndPush()
 	defer l.publishStatus()
 	defer l.recoverRaftPanic()
 	for again := true; again && l.ctx.Err() == nil; again = l.enterJoint() || l.proposeBatch() || l.countCommit() {
@@ -211,7 +211,7 @@ func (l *Log) sendRaft(m *pb.Message) {
 	case to == raftID(l.cfg.Self):
 		l.step(m)
 	case to == feedID:
-	case !l.send(nodeID(to), message{raft: (*raftMessage)(m)}):
+	case !l.sendAtUnlock(nodeID(to), message{raft: (*raftMessage)(m)}):
 		l.raft.ReportUnreachable(to)
 	}
 	if m.GetType() == pb.MsgSnap {

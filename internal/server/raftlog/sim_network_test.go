@@ -120,6 +120,11 @@ func (k *socket) Send(kind wire.Kind, v codec.Value) error {
 	return nil
 }
 
+// TrySend now and then finds the kernel's buffer full.
+func (k *socket) TrySend(kind wire.Kind, v codec.Value) bool {
+	return k.process.sim.rand.IntN(8) > 0 && k.Send(kind, v) == nil
+}
+
 func (k *socket) Recv() (wire.Kind, []byte, error) {
 	s := k.process.sim
 	for !k.closed {

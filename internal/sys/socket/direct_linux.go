@@ -21,6 +21,7 @@ func Direct(c net.Conn) net.Conn {
 	}
 	d := &direct{Conn: c, raw: raw}
 	d.in.try, d.out.try = d.in.read, d.out.write
+	d.tryOnce = func(fd uintptr) bool { d.out.write(fd); return true }
 	return d
 }
 
@@ -28,6 +29,7 @@ type direct struct {
 	net.Conn // closed once there is a member
 	raw      syscall.RawConn
 	in, out  transfer
+	tryOnce  func(fd uintptr) (isOver bool)
 
 	mu        sync.Mutex
 	member    *Member // set while nothing reads or writes
@@ -102,6 +104,14 @@ func (d *direct) Write(b []byte) (int, error) {
 	}
 	d.out.rest = b
 	return d.end(&d.out, "write", b, d.raw.Write(d.out.try))
+}
+
+func (d *direct) TryWrite(b []byte) int {
+	d.out.rest = b
+	d.raw.Write(d.tryOnce)
+	n := len(b) - len(d.out.rest)
+	d.out.rest = nil
+	return n
 }
 
 func (d *direct) Close() error {

@@ -13,3 +13,9 @@ type emptyError struct{}
 func (emptyError) Error() string   { return "nothing has arrived" }
 func (emptyError) Timeout() bool   { return true }
 func (emptyError) Temporary() bool { return true }
+
+// A TryWriter is a connection that can be written without waiting, as one from Direct can on Linux.
+type TryWriter interface {
+	// TryWrite returns how much of b it could write at once. An error shows in the next Write.
+	TryWrite(b []byte) int
+}
