@@ -33,7 +33,7 @@ var attacks = []string{
 }
 
 // These strike only a victim who writes.
-var attacksOnAuthors = []string{"copy", "drop", "fake-ack", "refuse", "void", "reorder", "replay", "fork-client-crash", "early-ack"}
+var attacksOnAuthors = []string{"copy", "drop", "fake-ack", "refuse", "void", "reorder", "replay", "fork-client-crash", "early-ack", "list-false"}
 
 func witnessBoard(author string) board { return newBoard("/"+author, 2) }
 
