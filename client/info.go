@@ -44,7 +44,8 @@ type Info struct {
 	Tree [32]byte
 	// Scratch means that the contents go within hours once the file is replaced or removed. See [Rule].
 	Scratch bool
-	// Epoch is the size of the history at which this was read.
+	// Epoch is the size of the history at which this was read. Other paths may have been saved later, even before
+	// the read began. [Client.View] gives an epoch that has them all.
 	Epoch uint64
 	// Lease, if not nil, keeps other devices from changing this for a while. It also
 	// comes with ErrNotExist and ErrNotDir from Stat and Probe.

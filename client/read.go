@@ -100,9 +100,10 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 				return err
 			}
 			q.Path = at.tags
+			q.Shallow = v.walks && len(at.tags) > 0 // the root has only its Tree to show a change
 			r.Queries, r.At = []format.Query{q}, v.epoch
 			if v.withDir && len(at.tags) > 0 {
-				r.Queries = append(r.Queries, format.Query{Kind: format.Stat, Path: at.tags[:len(at.tags)-1]})
+				r.Queries = append(r.Queries, format.Query{Kind: format.Stat, Path: at.tags[:len(at.tags)-1], Shallow: true})
 			}
 			reading, err := c.device.Read(ctx, r)
 			if err != nil {

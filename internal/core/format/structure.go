@@ -45,6 +45,9 @@ type Query struct {
 	Token  TokenID   // TokenKeys
 	Quotas []QuotaID // Usages
 	Known  []uint64  // Subtree: the HashStart of each directory's trie that the asker has
+	// Shallow is for Stat and List. It lets the answer have old values of what sums up all that is below a
+	// directory: its trie's hash, its Height and its Linked. So it need not wait for changes further down.
+	Shallow bool
 }
 
 // HashStart returns enough of a hash to tell honest ones apart.
@@ -54,7 +57,10 @@ func (q *Query) Code(c *codec.Coder) {
 	codec.Uint(c, &q.Kind)
 	q.Path.Code(c)
 	switch q.Kind {
+	case Stat:
+		c.Bool(&q.Shallow)
 	case List:
+		c.Bool(&q.Shallow)
 		codec.Option(c, &q.After)
 		codec.Uint(c, &q.Limit)
 	case ChainLinks:

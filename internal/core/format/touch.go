@@ -65,7 +65,10 @@ func listToDepth(sorted []Touch, depth int) TouchList {
 func (l *TouchList) Code(c *codec.Coder) { c.String((*string)(l), MaxTouchList) }
 
 // Meets reports whether the list may have a path above, at or below this one. One that is cut short meets every path.
-func (l TouchList) Meets(path Path) bool {
+func (l TouchList) Meets(path Path) bool { return l.meetsWithin(path, MaxDepth) }
+
+// meetsWithin is Meets that passes over paths with more than so many names.
+func (l TouchList) meetsWithin(path Path, deepest int) bool {
 	for len(l) > 0 {
 		depth := int(l[0])
 		end := 1 + depth*touchWidth
@@ -77,7 +80,7 @@ func (l TouchList) Meets(path Path) bool {
 		for same < shared && l[1+same*touchWidth] == path[same][1] && l[2+same*touchWidth] == path[same][2] {
 			same++
 		}
-		if same == shared {
+		if same == shared && depth <= deepest {
 			return true
 		}
 		l = l[end:]
@@ -89,9 +92,21 @@ func (l TouchList) Meets(path Path) bool {
 // That holds only for those that need no late state: see state.Policy.NeedsLateState.
 func (l TouchList) MeetsAny(queries []Query) bool {
 	for i := range queries {
-		if q := &queries[i]; q.Kind != Ping && l.Meets(q.Path) {
+		if q := &queries[i]; q.Kind != Ping && l.meetsWithin(q.Path, q.deepest()) {
 			return true
 		}
 	}
 	return l == TouchesAll
+}
+
+// deepest returns how many names a path can have at most, if a change there is to alter the answer.
+// A directory's times and count of subdirectories change with the names in it.
+func (q *Query) deepest() int {
+	switch {
+	case q.Shallow && q.Kind == Stat:
+		return len(q.Path) + 1
+	case q.Shallow && q.Kind == List:
+		return len(q.Path) + 2
+	}
+	return MaxDepth
 }

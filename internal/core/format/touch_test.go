@@ -69,6 +69,17 @@ func TestAListThatIsCutShortMeetsEverything(t *testing.T) {
 	}
 }
 
+func TestAShallowQueryPassesChangesFurtherDown(t *testing.T) {
+	for kind, deepest := range map[QueryKind]int{Stat: 3, List: 4} {
+		for depth := range 6 {
+			changed := pathOf(1, 1, 1, 1, 1)[:depth]
+			if meets := listOf(changed).MeetsAny([]Query{{Kind: kind, Path: pathOf(1, 1), Shallow: true}}); meets != (depth <= deepest) {
+				t.Errorf("a change %d names deep meets a query of kind %d: %v", depth, kind, meets)
+			}
+		}
+	}
+}
+
 func TestOnlyAnAmendmentMeetsAPing(t *testing.T) {
 	ping, root := []Query{{Kind: Ping}}, []Query{{Kind: Ping}, {Kind: Stat}}
 	if list := listOf(pathOf(1)); list.MeetsAny(ping) || !list.MeetsAny(root) || !TouchesAll.MeetsAny(ping) || TouchList("").MeetsAny(root) {

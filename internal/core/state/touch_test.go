@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -18,9 +19,22 @@ var listedQueries = func() (queries []format.Query) {
 		for _, kind := range []format.QueryKind{format.Stat, format.List, format.Subtree, format.Ping} {
 			queries = append(queries, format.Query{Kind: kind, Path: fx.Path(path), Limit: 100})
 		}
+		for _, kind := range []format.QueryKind{format.Stat, format.List} {
+			queries = append(queries, format.Query{Kind: kind, Path: fx.Path(path), Limit: 100, Shallow: true})
+		}
 	}
 	return queries
 }()
+
+// dropSums takes out of an answer what a shallow query lets be old.
+func dropSums(f *state.Answer) {
+	f.Tree, f.Entry.Height, f.Entry.Linked = format.Hash{}, 0, 0
+	for i := range f.Children {
+		e := f.Children[i].Decode(new(format.Entry))
+		e.Height, e.Linked = 0, 0
+		f.Children[i].Tree, f.Children[i].Value = format.Hash{}, codec.Encode(e)
+	}
+}
 
 // listedEpoch makes an epoch, and makes sure that its list meets each query whose answer it has changed.
 func (w *world) listedEpoch(orders ...order) []format.Result {
@@ -31,6 +45,9 @@ func (w *world) listedEpoch(orders ...order) []format.Result {
 	answer := func(s *state.State, q *format.Query) state.Answer {
 		f := s.Query(new(merkle.Walk), q)
 		clear(f.AncestorHashes) // their number counts
+		if q.Shallow {
+			dropSums(&f)
+		}
 		return f
 	}
 	for i := range listedQueries {
