@@ -77,16 +77,13 @@ func unshared[T comparable](s []T) []T {
 	return s
 }
 
-// addSummaries adds those of the reply to the window, the trail and the log.
+// addSummaries adds those of the reply to the window and the log.
 func (k *check) addSummaries() {
 	first := k.Window.End()
 	leaves := slices.Grow(unshared(k.Window.Leaves), len(k.reply.Summaries))
-	k.out.Trail = slices.Grow(k.out.Trail, len(k.reply.Summaries))
 	for i := range k.reply.Summaries {
 		s := &k.reply.Summaries[i]
-		leaf := s.Leaf()
-		leaves = append(leaves, leaf)
-		k.out.Trail = append(k.out.Trail, Subtree{Root: leaf})
+		leaves = append(leaves, s.Leaf())
 		k.touches.add(first+uint64(i), s)
 	}
 	k.Window.Leaves = leaves

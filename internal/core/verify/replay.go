@@ -29,6 +29,9 @@ type Replayer struct {
 	Async  Async
 
 	amendments []format.Amendment // that its epochs have applied
+
+	own    []*Op // that the replaying device has signed, with ownKey
+	ownKey format.PublicKey
 }
 
 // Async starts a check that can run while its caller goes on, and returns
@@ -75,7 +78,9 @@ func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 	for _, e := range hashed {
 		for j := range e.Counted {
 			s := &e.Counted[j].Structure
-			signatures = append(signatures, signature{s.Device, s.Job, e.hashes[j], &s.Signature})
+			if !r.isOwn(s, e.hashes[j]) {
+				signatures = append(signatures, signature{s.Device, s.Job, e.hashes[j], &s.Signature})
+			}
 		}
 		for j := range e.Pins.Releases {
 			release := &e.Pins.Releases[j]
@@ -94,6 +99,14 @@ func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 	}
 	*r = next
 	return nil
+}
+
+// isOwn reports whether the replaying device made a structure's signature itself, with the key
+// that the policy has for it. A lone user's save then waits for no such check.
+func (r *Replayer) isOwn(s *format.Structure, hash format.Hash) bool {
+	isSame := func(op *Op) bool { return op.Hash == hash && op.Signature == s.Signature }
+	signer := r.Policy.Device(s.Device)
+	return signer != nil && signer.Key == r.ownKey && slices.ContainsFunc(r.own, isSame)
 }
 
 // apply is all of an epoch's replay but its signatures. hashes are those of its structures.

@@ -213,3 +213,29 @@ func TestAFalseEpochIsFoundAmongThoseThatAreReplayedTogether(t *testing.T) {
 	}
 	s.sync(b)
 }
+
+func TestADeviceTakesOnlyItsOwnSignatureOnTrust(t *testing.T) {
+	for name, forge := range map[string]func(own, ordered *verify.Op){
+		"":                  func(_, _ *verify.Op) {},
+		"another signature": func(_, ordered *verify.Op) { ordered.Signature[0]++ },
+		"other contents":    func(_, ordered *verify.Op) { ordered.Nonce[0]++ },
+		"another's number": func(own, ordered *verify.Op) {
+			own.Device = bob
+			own.Hash = own.Structure.Hash()
+			own.Signature = team.Keys[alice].Sign(format.StructureClaim(fs, own.Hash))
+			*ordered = *own
+		},
+	} {
+		s, a, checks := newScene(t), team.Client(alice), 0
+		a.Async = func(check func() bool) func() bool { checks++; return check }
+		own := a.SignCounted(fx.Update(a.Policy, fx.Write("f", 1)))
+		ordered := *own
+		forge(own, &ordered)
+		s.OrderOps(&ordered)
+		if _, err := a.Accept(s.replay(team.Client(alice))); name != "" {
+			wantReason(t, err, "did not sign")
+		} else if err != nil || checks > 0 {
+			t.Errorf("its own update took %d checks: %v", checks, err)
+		}
+	}
+}

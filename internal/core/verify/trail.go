@@ -108,14 +108,46 @@ func (t Trail) upTo(size uint64) []Subtree {
 	return t.Parts
 }
 
-// trailFrom joins the kept stretches that lead to the newest head, back to a size if they go so far.
+// trails yields the window's stretch, and then those that it has left behind.
+func (c *Client) trails(yield func(Trail) bool) {
+	w := &c.Window
+	if c.KeptTrails != nil && yield(Trail{w.head().Frontier(), partsOf(w.Leaves)}) {
+		c.KeptTrails(yield)
+	}
+}
+
+// head returns that of the tally, with no signature.
+func (w *Window) head() *format.Checkpoint {
+	return &format.Checkpoint{Before: w.Before, Header: w.Header}
+}
+
+func partsOf(leaves []format.Hash) []Subtree {
+	parts := make([]Subtree, len(leaves))
+	for i, leaf := range leaves {
+		parts[i].Root = leaf
+	}
+	return parts
+}
+
+// leaveTrail makes out.Trail, which has the epochs beyond the old newest head, the stretch that the window has passed.
+// So most replies leave nothing to be kept but the window.
+func (k *check) leaveTrail(old *DurableState) {
+	switch was := &old.Window; {
+	case k.Window.Start() == was.Start():
+		k.out.Trail = nil
+	case was.End() < old.Newest().Size(): // a job starts with no window
+		k.out.TrailFrom = new(*old.Newest())
+	default:
+		passed := was.Leaves[:min(k.Window.Start(), was.End())-was.Start()]
+		k.out.TrailFrom, k.out.Trail = was.head(), append(partsOf(passed), k.out.Trail...)
+	}
+}
+
+// trailFrom joins the stretches that lead to the newest head, back to a size if they go so far.
 func (c *Client) trailFrom(size uint64) Trail {
 	start := c.Newest().Frontier()
-	if c.KeptTrails == nil {
-		return Trail{Before: start}
-	}
 	var joined [][]Subtree
-	for kept := range c.KeptTrails {
+	for kept := range c.trails {
 		if kept.prove(kept.Before.Size, start.Head()) != nil {
 			joined = append(joined, kept.upTo(start.Size))
 			start = kept.Before
@@ -186,10 +218,7 @@ func (k *check) takeLeaves(newest *format.Checkpoint) error {
 		}
 		return nil
 	}
-	trail := Trail{newest.Frontier(), make([]Subtree, len(leaves))}
-	for i, leaf := range leaves {
-		trail.Parts[i].Root = leaf
-	}
+	trail := Trail{newest.Frontier(), partsOf(leaves)}
 	fitsJump := k.reply.Tally != nil && newest.Size()+uint64(len(leaves)) == k.Size()
 	if !fitsJump || trail.prove(newest.Size(), k.history.Head()) == nil {
 		return badProof("the hashes of the epochs do not lead to the head")

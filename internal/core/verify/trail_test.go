@@ -23,9 +23,10 @@ func (s scene) pad(epochs int) {
 // follow is accept for a client that keeps its trail.
 func (s scene) follow(c *verify.Client, r *proof.Reply) {
 	s.t.Helper()
-	trail := verify.Trail{Before: c.Newest().Frontier()}
-	trail.Parts = s.accept(c, r).Trail
-	kept := []verify.Trail{trail}
+	var kept []verify.Trail
+	if a := s.accept(c, r); a.Trail != nil {
+		kept = append(kept, verify.Trail{Before: a.TrailFrom.Frontier(), Parts: a.Trail})
+	}
 	if c.KeptTrails != nil {
 		kept = slices.AppendSeq(kept, c.KeptTrails)
 	}
@@ -204,5 +205,34 @@ func TestOneAnswerJoinsAnHonestNoteFromBeyondTheTrail(t *testing.T) {
 	}
 	if err := s.askServers(a); err != nil || len(a.PendingNotes) > 0 {
 		t.Errorf("she still has %d floors: %v", len(a.PendingNotes), err)
+	}
+}
+
+func TestTheWindowAndWhatItLeftBehindShowEveryEpoch(t *testing.T) {
+	for seed := range seeded.Seeds(t, 3) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s, reader, unmoved := newScene(t), team.Client(alice), 0
+		for range 150 {
+			s.pad(random.IntN(2) * random.IntN(2) * random.IntN(8))
+			op := ask(reader, stat(""))
+			s.Ticket(op)
+			start, reply := reader.Window.Start(), s.jump
+			if random.IntN(10) == 0 {
+				reply = s.replay
+			}
+			if s.follow(reader, reply(reader, op)); reader.Window.Start() == start {
+				unmoved++
+			}
+			size := 2 + random.Uint64N(s.Size())
+			if size+64 > s.Size() { // a note shows the last ones in any case
+				continue
+			}
+			if trail := reader.Note(fs, size).Trail; trail == nil || trail.Before.Head() != s.History.Head(size) {
+				t.Fatalf("seed %d: at size %d, the trail does not show size %d", seed, s.Size(), size)
+			}
+		}
+		if unmoved == 0 {
+			t.Errorf("seed %d: the window moved with each reply", seed)
+		}
 	}
 }
