@@ -25,7 +25,12 @@ const maxCachedEdit = 8 << 20
 // Rewrite is [Client.Upload] for a new version of f, to be written at path. Of
 // a large file it reads and sends only the segments of 16 KB that the edit touches, and
 // holes take no room. Those of a small edit are sent with its update.
+// While there is any quota, it sends each block of about 1 MB that it touches.
 func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, error) {
+	return f.rewrite(ctx, path, e, false)
+}
+
+func (f *File) rewrite(ctx context.Context, path string, e Edit, wholeLeaves bool) (*Content, error) {
 	c := f.client
 	place, err := c.locate(ctx, path)
 	if err == nil {
@@ -39,7 +44,9 @@ func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, erro
 		if err != nil {
 			return content.Base{}, err
 		}
-		return f.base(path, at.zone), nil
+		base := f.base(path, at.zone)
+		base.WholeLeaves = wholeLeaves || c.KnowsOfQuotas()
+		return base, nil
 	}
 	alive := c.keepAlive(ctx)
 	defer alive.stop()

@@ -35,6 +35,7 @@ func (c *Client) beforeUpdate(ctx context.Context, changes []Change) (done func(
 
 // submitInOrder is submit, between the calls that an Orderer expects.
 func (c *Client) submitInOrder(ctx context.Context, changes []Change, under fences, draft device.Draft) (*Pending, error) {
+	changes = c.countable(ctx, changes)
 	done, err := c.beforeUpdate(ctx, changes)
 	if err != nil && ctx.Err() != nil {
 		err = c.device.NoAnswerError(ctx)

@@ -99,10 +99,17 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
 //
 // From its start, no save can name the versions. If it is cut short, that lasts until the policy next changes.
 //
+// It saves again, with the same bytes, each file of Kept whose blocks have parts that edits have replaced.
+//
 // It ends with [Client.AwaitSweeps]. If that fails with [ErrUnswept], the plan's versions are purged all the same.
 func (c *Client) Purge(ctx context.Context, plan *Purge) error {
 	if err := c.purge(ctx, plan, c.checkPlan); err != nil {
 		return fail("purge", plan.path, err)
+	}
+	for i := 0; i < len(plan.Kept) && len(plan.Versions) > 0; i++ {
+		if err := c.dropReplacedSegments(ctx, plan.Kept[i]); err != nil && !errors.Is(err, ErrNotExist) {
+			c.log.Warn("this file may keep ciphertext that its edits have replaced, until it is put anew", "path", plan.Kept[i], "error", err)
+		}
 	}
 	return fail("purge", plan.path, c.awaitSweeps(ctx))
 }

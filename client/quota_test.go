@@ -145,12 +145,11 @@ func testAFileCannotClaimToBeSmallerThanItsBlocks(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/q", none))
 	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 1 << 30}, "/q", "bob"))
-	// The blocks below an index may hold segments that edits have replaced.
-	for size, claimed := range map[int64]int64{2000: 1800, 100 << 10: 90 << 10, 3 << 20: 3 << 20 * 59 / 100} {
+	for _, size := range []int64{2000, 100 << 10, 3 << 20} {
 		for name, writer := range map[string]user{"/q/f": alice, "/f": bob, "/to-be-moved-in": alice} {
 			content, err := writer.Upload(writer.ctx, name, noise(1, size))
 			writer.ok(err)
-			writer.is(writer.try(client.Write(name, content.Claiming(claimed), none)), client.ErrNotSaved)
+			writer.is(writer.try(client.Write(name, content.Claiming(size*9/10), none)), client.ErrNotSaved)
 			writer.apply(client.Write(name, content, none))
 		}
 	}

@@ -78,15 +78,14 @@ func testASmallAccessToALargeFileMovesLittle(t *testing.T) {
 	alice.verifies("/f", data)
 }
 
-func TestAnEditedFileOutlivesItsOlderVersionsUnderAQuota(t *testing.T) {
-	faketime.Test(t, testAnEditedFileOutlivesItsOlderVersionsUnderAQuota)
+func TestAnEditedFileOutlivesItsOlderVersions(t *testing.T) {
+	faketime.Test(t, testAnEditedFileOutlivesItsOlderVersions)
 }
 
-func testAnEditedFileOutlivesItsOlderVersionsUnderAQuota(t *testing.T) {
+func testAnEditedFileOutlivesItsOlderVersions(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	dice, data := seeded.Rand(t), []byte(noiseText(1, 3<<20))
 	alice.apply(client.Mkdir("/d", none))
-	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 4 << 20}, "/d"))
 	alice.apply(alice.file("/d/f", string(data)))
 	first := alice.stat("/d/f").Tree
 	for range 60 {
@@ -101,11 +100,11 @@ func testAnEditedFileOutlivesItsOlderVersionsUnderAQuota(t *testing.T) {
 	as(t, cluster, "carol").verifies("/d/f", data)
 }
 
-func TestAPurgeOfOverwrittenBytesSparesTheRestOfTheirLeaf(t *testing.T) {
-	faketime.Test(t, testAPurgeOfOverwrittenBytesSparesTheRestOfTheirLeaf)
+func TestAPurgeOfOverwrittenBytesMovesTheRestOfTheirLeaf(t *testing.T) {
+	faketime.Test(t, testAPurgeOfOverwrittenBytesMovesTheRestOfTheirLeaf)
 }
 
-func testAPurgeOfOverwrittenBytesSparesTheRestOfTheirLeaf(t *testing.T) {
+func testAPurgeOfOverwrittenBytesMovesTheRestOfTheirLeaf(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	for name, size := range map[string]int64{"/short": 300 << 10, "/long": 3 << 20} {
 		data := []byte(noiseText(1, size))
@@ -118,6 +117,9 @@ func testAPurgeOfOverwrittenBytesSparesTheRestOfTheirLeaf(t *testing.T) {
 		alice.awaitErased(cluster, 0, [][]byte{root})
 		_, err = leaked.ReadAt(alice.ctx, make([]byte, 40), 200<<10)
 		alice.is(err, client.ErrPurged)
+		if alice.IsSliced(alice.ctx, name) {
+			t.Errorf("%s still has the leaf with the purged bytes", name)
+		}
 		bob.overwrite(name, data, 0, 1)
 		alice.verifies(name, data)
 	}
@@ -186,4 +188,30 @@ func testAnEditThatWasNeverSavedCanBeReadCopiedAndEdited(t *testing.T) {
 	}
 	alice.apply(client.Write("/copy", second.Content(), none))
 	bob.verifies("/copy", data)
+}
+
+func TestAFileThatWasEditedBeforeAnyQuotaCanBeEditedCopiedAndRestoredUnderOne(t *testing.T) {
+	faketime.Test(t, testAFileThatWasEditedBeforeAnyQuotaCanBeEditedCopiedAndRestoredUnderOne)
+}
+
+func testAFileThatWasEditedBeforeAnyQuotaCanBeEditedCopiedAndRestoredUnderOne(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	dice, data := seeded.Rand(t), []byte(noiseText(1, 3<<20))
+	scribble := func() {
+		for range 30 {
+			length := 1 + dice.IntN(30<<10)
+			bob.overwrite("/f", data, dice.IntN(len(data)-length), length)
+		}
+	}
+	alice.apply(alice.file("/f", string(data)))
+	scribble()
+	bob.overwrite("/f", data, 1<<20, 100<<10)
+	old, was, file := alice.keepSnapshot("old"), bytes.Clone(data), alice.OpenInfo(alice.stat("/f"))
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 1 << 30}, "bob"))
+	scribble()
+	alice.verifies("/f", data)
+	alice.apply(client.Write("/copy", file.Content(), none))
+	bob.verifies("/copy", was)
+	alice.ok(old.Restore(alice.ctx, "/f", nil))
+	bob.verifies("/f", was)
 }

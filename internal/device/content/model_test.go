@@ -101,6 +101,11 @@ func (m *modelled) parts() []placed {
 
 // checkShape holds the file to the invariants of the package.
 func (m *modelled) checkShape() {
+	isSliced, err := NewReader(m.ref, m.store).IsSliced(m.Context())
+	hasSlice := slices.ContainsFunc(m.parts(), func(p placed) bool { return p.form == sliced })
+	if err != nil || isSliced != hasSlice || isSliced && m.base.WholeLeaves {
+		m.Fatalf("sliced: %v, with a slice: %v, %v", isSliced, hasSlice, err)
+	}
 	indexOfLeaf := map[leafUse]int{}
 	for i, parts := range m.lowestIndexes(placed{part: part{Ref: m.ref}}) {
 		used := map[leafUse]uint64{}
@@ -159,6 +164,7 @@ func TestRandomEditsAgreeWithASlice(t *testing.T) {
 			if round == 8 { // The cluster is upgraded.
 				m.base = fresh
 			}
+			m.base.WholeLeaves = round%30 > 24 // as under a quota
 			before, was := m.ref, slices.Clone(m.data)
 			m.editAtRandom(dice)
 			if m.checkShape(); round%4 > 0 {

@@ -35,18 +35,30 @@ func appendStep(steps []step, s step) []step {
 	return append(steps, s)
 }
 
-// A planner works out the steps of an edit. It opens only the indexes that have an edge of the edit below them.
+// These bound the parts that a planner goes through if it opens every index. A few indexes that repeat
+// one child can make trillions of tiny ones, where honest parts have over 16 KB on average.
+const (
+	spareParts    = 1 << 14
+	leastMeanPart = 8 << 10
+	maxParts      = 1 << 25
+)
+
+// A planner works out the steps of an edit. It opens only the indexes that have an edge of the edit
+// below them, unless it must find all slices.
 type planner struct {
 	*Edit
-	from    Source
-	minHole uint64
-	steps   []step
+	from        Source
+	minHole     uint64
+	wholeLeaves bool
+
+	steps  []step
+	opened uint64 // children of indexes
 }
 
 // planEdit takes an edit whose Kept is within both versions.
-func planEdit(ctx context.Context, old *Reader, e *Edit, hasParts bool) ([]step, error) {
-	p := &planner{Edit: e, from: old.from, minHole: maxLeaf}
-	if hasParts {
+func planEdit(ctx context.Context, old *Reader, e *Edit, b Base) ([]step, error) {
+	p := &planner{Edit: e, from: old.from, minHole: maxLeaf, wholeLeaves: b.WholeLeaves && b.Segments}
+	if b.Segments {
 		p.minHole = minHole
 	}
 	if e.Kept > 0 {
@@ -67,11 +79,14 @@ func (p *planner) addOld(ctx context.Context, old placed, isRoot bool) error {
 	isExtended := old.end() == kept && p.Size > p.Kept
 	isIntact := len(written) == 0 && old.end() <= kept && !isExtended
 	isShortLeaf := old.form == plain && old.Levels == 1 && old.Size < minLeaf
+	wouldBeSliced := old.form == sliced || old.form == segmented && (len(written) > 0 || old.end() > kept)
 	switch {
-	case isReplaced, isShortLeaf && isExtended: // Appends would otherwise leave crumbs.
+	case isReplaced, p.wholeLeaves && wouldBeSliced, isShortLeaf && isExtended: // Appends would otherwise leave crumbs.
 		p.add(freshStep(old.start, end))
 	case old.Levels == 1:
 		p.addUnwritten(old, end)
+	case isIntact && !isRoot && p.wholeLeaves:
+		return p.addUnlessSliced(ctx, old)
 	case isIntact && !isRoot:
 		p.add(step{placed: old})
 	default:
@@ -80,10 +95,27 @@ func (p *planner) addOld(ctx context.Context, old placed, isRoot bool) error {
 	return nil
 }
 
+// addUnlessSliced keeps an index that the edit does not touch, if no slice lies below it.
+func (p *planner) addUnlessSliced(ctx context.Context, index placed) error {
+	before := p.steps
+	p.steps = nil
+	err := p.addChildren(ctx, index)
+	below := p.steps
+	if freshBytes(below) == 0 {
+		below = []step{{placed: index}}
+	}
+	p.steps = before
+	for _, s := range below {
+		p.add(s)
+	}
+	return err
+}
+
 func (p *planner) addChildren(ctx context.Context, index placed) error {
 	children, err := index.children(ctx, p.from)
-	if err == nil && len(children) > maxChildren {
-		err = garbled("an index of too many blocks")
+	p.opened += uint64(len(children))
+	if len(children) > maxChildren || p.wholeLeaves && p.opened > min(spareParts+index.start/leastMeanPart, maxParts) {
+		err = garbled("a file of too many blocks")
 	}
 	for i := 0; err == nil && i < len(children) && children[i].start < uint64(p.Kept); i++ {
 		if err = ctx.Err(); err == nil {

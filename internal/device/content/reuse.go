@@ -26,6 +26,8 @@ type Base struct {
 	Keys *secret.KeySet
 	// Segments says that the servers know segmented leaves, and so that every reader knows all forms of parts.
 	Segments bool
+	// WholeLeaves has an edit slice no leaf, and store anew those that are sliced.
+	WholeLeaves bool
 	// IsRekeyed says that the old version was saved under other keys. An edit of a short file then keeps
 	// nothing of it, so that whoever knew those keys cannot tell what is unchanged.
 	IsRekeyed bool

@@ -49,7 +49,7 @@ func (w *Writer) Rewrite(ctx context.Context, base BaseFunc, old *Reader, e Edit
 		return Ref{}, nil, err
 	}
 	e.Kept = max(0, min(e.Kept, e.Size, int64(old.root.Size)))
-	steps, err := planEdit(ctx, old, &e, b.Segments)
+	steps, err := planEdit(ctx, old, &e, b)
 	if err != nil {
 		return Ref{}, nil, err
 	}
@@ -64,6 +64,16 @@ func (w *Writer) Rewrite(ctx context.Context, base BaseFunc, old *Reader, e Edit
 		return err
 	})
 	return ref, nil, err
+}
+
+// IsSliced reports whether the file uses only a part of some leaf. It reads all indexes.
+func (r *Reader) IsSliced(ctx context.Context) (bool, error) {
+	if err := r.root.check(); err != nil {
+		return false, err
+	}
+	size := int64(r.root.Size)
+	steps, err := planEdit(ctx, r, &Edit{Size: size, Kept: size}, Base{Segments: true, WholeLeaves: true})
+	return freshBytes(steps) > 0, err
 }
 
 func (b *builder) addStep(ctx context.Context, s *step, from *editedFile) error {

@@ -39,6 +39,13 @@ func TestAnEditOfTinyLeavesOpensFewIndexes(t *testing.T) {
 	}
 }
 
+func TestASearchOfTinyLeavesForSlicesIsRefused(t *testing.T) {
+	s := newStore()
+	if _, err := NewReader(s.tinyLeaves(), s).IsSliced(t.Context()); !errors.Is(err, secret.ErrGarbled) {
+		t.Fatal(err)
+	}
+}
+
 func TestAnEditOfAnIndexThatNoWriterMakesIsRefused(t *testing.T) {
 	s := newStore()
 	ref := s.zeros(slices.Repeat([]int{1 << 10}, maxChildren+1)...)

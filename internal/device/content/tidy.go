@@ -7,7 +7,7 @@ import "forkguard.dev/forkguard/internal/core/format"
 const (
 	// Near an edit, no crowdedBytes of a file have as many as crowdedParts.
 	crowdedParts, crowdedBytes = 32, 1 << 20
-	// A file uses at least this share of each of its leaves. Under a quota, the nodes insist on three fifths.
+	// A file uses at least this share of each of its leaves.
 	leastUsedAbove, leastUsedBelow = 2, 3
 )
 

@@ -16,13 +16,8 @@ import (
 var errUnderstated = errors.New("a file's blocks are larger than the size that it claims")
 
 // understates reports whether a file's blocks take more than encryption and indexes can add to its size.
-// Below an index, they can also have segments that edits have replaced.
 func understates(n *format.Content, stored uint64) bool {
-	allowed := n.Size/64 + 64
-	if n.Levels > 1 {
-		allowed = n.Size/3*2 + 64
-	}
-	return stored > n.Size && stored-n.Size > allowed
+	return stored > n.Size && stored-n.Size > n.Size/64+64
 }
 
 // countable returns the contents of an update, if there is any quota. Wherever they are saved, a rename can bring them under that.

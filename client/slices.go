@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/device/content"
+)
+
+// An edit leaves the segments that it has replaced in their leaves. A quota would not count those, and a purge
+// would not erase them. So for both, such leaves are stored anew.
+
+// withWholeLeaves returns f's bytes with no leaf that is only partly used, or nil if it has none.
+func (f *File) withWholeLeaves(ctx context.Context, path string) (*Content, error) {
+	isSliced, err := content.NewReader(f.info.ref, f.source(keepBlocks)).IsSliced(ctx)
+	if !isSliced {
+		return nil, fail("read", f.path, err)
+	}
+	size := f.info.Size
+	return f.rewrite(ctx, path, Edit{Size: size, Kept: size, Bytes: boundReader{ctx, f}}, true)
+}
+
+// countable returns changes whose copies of stored files the nodes will take, though there is a quota.
+// A file that cannot be read is left for them to judge.
+func (c *Client) countable(ctx context.Context, changes []Change) []Change {
+	isCopy := func(h Change) bool { return h.content.ref.Levels > 1 && h.content.uploadedFor == nil }
+	if !slices.ContainsFunc(changes, isCopy) || !c.KnowsOfQuotas() {
+		return changes
+	}
+	changes = slices.Clone(changes)
+	for i, h := range changes {
+		if !isCopy(h) {
+			continue
+		}
+		file := c.OpenInfo(Info{Name: h.path}.WithContent(&h.content))
+		if whole, _ := file.withWholeLeaves(ctx, h.path); whole != nil {
+			changes[i].content = *whole
+		}
+	}
+	return changes
+}
+
+// dropReplacedSegments saves a present file again if it uses leaves in part. They are freed once its last version has expired.
+func (c *Client) dropReplacedSegments(ctx context.Context, path string) error {
+	for {
+		info, err := c.Stat(ctx, path)
+		if err != nil || !info.Mode.IsRegular() {
+			return err
+		}
+		whole, err := c.OpenInfo(info).withWholeLeaves(ctx, path)
+		if whole == nil {
+			return err
+		}
+		_, err = c.Apply(ctx, Write(path, whole, Attr{ModTime: &info.ModTime}).IfVersion(info.Version))
+		if !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+}
