@@ -107,13 +107,14 @@ func (f *Frontend) measureRates(now time.Time) (sum int) {
 	seconds, atWork := now.Sub(f.measured).Seconds(), 0
 	for _, sessions := range f.sessions {
 		for _, s := range sessions {
-			atWork += min(s.operations, 1)
-			s.rate, s.operations = int(float64(s.operations)/seconds), 0
+			operations := int(s.operations.Swap(0))
+			atWork += min(operations, 1)
+			s.rate = int(float64(operations) / seconds)
 			sum += s.rate
 		}
 	}
 	f.measured = now
-	f.crowded = atWork >= crowdSessions
+	f.sequencer.setCrowded(atWork >= crowdSessions)
 	return sum
 }
 

@@ -27,11 +27,13 @@ func sentAway(status LogStatus, nodes int, others uint32, rates ...int) (away []
 	status.Ready = true
 	for second := range time.Duration(2) {
 		for i, rate := range rates {
-			f.sessions[format.DeviceID(i)] = []*session{{frontend: f, device: format.DeviceID(i), operations: rate}}
+			s := &session{frontend: f, device: format.DeviceID(i)}
+			s.operations.Store(int64(rate))
+			f.sessions[s.device] = []*session{s}
 		}
 		f.balance(status, time.Now().Add((second+1)*time.Second))
 		for i, rate := range rates {
-			if f.sessions[format.DeviceID(i)][0].refusal != nil {
+			if f.sessions[format.DeviceID(i)][0].refusal.Load() != nil {
 				away = append(away, rate)
 			}
 		}

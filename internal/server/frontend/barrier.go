@@ -16,24 +16,17 @@ type ticketPosition struct {
 // every epoch that was committed before the call.
 func (f *Frontend) barrier(hash format.Hash) (ticketPosition, error) {
 	done := make(chan ticketPosition, 1)
-	if !f.Log.Status().Ready {
+	if !f.Log.Status().Ready || f.sequencer.isFull() {
 		return ticketPosition{}, errNotReady
 	}
-	f.mu.Lock()
-	full := len(f.tickets) >= maxQueuedReads
-	patience := lostAfter + 3*f.lastItemTook // it may wait behind other items
-	if !full {
-		f.tickets = append(f.tickets, ticket{hash: hash, ordered: done})
-		f.propose(time.Now())
-	}
-	f.mu.Unlock()
-	if !full {
-		select {
-		case l := <-done:
-			return l, nil
-		case <-time.After(patience):
-		case <-f.ctx.Done():
-		}
+	now := time.Now()
+	lastTook, _ := f.sequencer.waits(now)
+	f.sequencer.proposeTicket(ticket{hash: hash, ordered: done}, now)
+	select {
+	case l := <-done:
+		return l, nil
+	case <-time.After(lostAfter + 3*lastTook): // it may wait behind other items
+	case <-f.ctx.Done():
 	}
 	return ticketPosition{}, errNotReady
 }

@@ -10,7 +10,7 @@ import (
 
 // A beat is when a crowded node sends its items. A request can do nothing before the next one, so between
 // two beats only vouchers are listened to. Each beat takes all that has arrived, and then makes the item.
-// One that finds nothing is the last, and the next request starts them again. Its owner's mutex guards it.
+// One that finds nothing is the last, and the next request starts them again. The sequencer's mutex guards it.
 type beat struct {
 	inbox     *wire.Inbox
 	timer     *punctual.Timer

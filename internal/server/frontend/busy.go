@@ -19,7 +19,7 @@ const (
 	overAllowance  = "the servers' disks are full, so each user's work is rationed"
 )
 
-// busyState is what a session has been told of that. The front's mutex guards it.
+// busyState is what a session has been told of that. It belongs to the task that takes requests.
 type busyState struct {
 	declinedCounter uint32 // later structures are ignored until this one comes again
 	backoff         admit.Backoff
@@ -28,7 +28,7 @@ type busyState struct {
 // decline returns the frame that drops a request, as an error.
 func (s *session) decline(d wire.Declined, now time.Time) error {
 	d.Milliseconds = uint32(s.backoff.Next(now).Milliseconds())
-	s.frontend.stats.Declined += uint64(max(len(d.Reads), 1))
+	s.frontend.counts.declined.Add(uint64(max(len(d.Reads), 1)))
 	return &d
 }
 
@@ -60,14 +60,6 @@ func (s *session) hasRoomFor(v *save) bool {
 func (s *session) spendReserve(v *save, now time.Time) bool {
 	policy := s.frontend.tip.State.Policy
 	return !s.limits.IsRationed(policy) || s.limits.SpendReserve(policy, len(codec.Encode(&v.entry)), now)
-}
-
-// account counts bytes and reads that the session now holds, or with a minus has let
-// go. The front's mutex is held.
-func (s *session) account(bytes, reads int) {
-	s.bufferedBytes += bytes
-	s.openReads += reads
-	s.limits.Hold(bytes, reads)
 }
 
 // awaitUnsent waits until a large frame would fit, and tells the client meanwhile that the node lives.

@@ -36,8 +36,8 @@ func (f *Frontend) ReceiveCountersign(size uint64) {
 		return
 	}
 	f.jobs.workedAt = now
-	asked := f.localActive
-	if f.lacksVouchers {
+	asked := f.vouchers.localActive
+	if f.vouchers.lacksVouchers {
 		asked = f.connectedVouchers()
 	}
 	for _, s := range asked {
@@ -47,11 +47,11 @@ func (f *Frontend) ReceiveCountersign(size uint64) {
 		}
 		s.countersign = countersignRequest{size, now}
 		s.owesRelease.Store(true)
-		s.releaseTo = max(s.releaseTo, size)
-		s.markWaiting(now)
+		s.owed.demandRelease(size, now)
+		f.waiting[s] = struct{}{}
 		f.jobs.asked[s] = struct{}{}
 	}
-	f.scheduleVouchers(now)
+	f.advance(now)
 }
 
 // dropCountersignRequests stops taking a device for a waiting one if it has not answered. It would be appointed again and again.
@@ -61,12 +61,7 @@ func (f *Frontend) dropCountersignRequests(now time.Time) {
 			continue
 		}
 		delete(f.jobs.asked, s)
-		if s.releaseTo == s.countersign.size {
-			s.releaseTo = 0
-		}
-		if !s.awaitsAnswer() {
-			delete(f.waiting, s)
-		}
+		s.owed.dropDemand(s.countersign.size, now)
 	}
 }
 
@@ -77,14 +72,14 @@ func (f *Frontend) appointIdleVouchers(now time.Time) {
 		return
 	}
 	f.jobs.soughtAt = now
-	short := int(f.tip.State.Policy.Settings.Vouchers) - lasting(f.seats, 0)
+	short := int(f.tip.State.Policy.Settings.Vouchers) - lasting(f.vouchers.seats, 0)
 	if short <= 0 {
 		return
 	}
 	for _, s := range f.connectedVouchers() {
-		keepsSeat := slices.ContainsFunc(f.seats, func(v activeVoucher) bool { return v.user == s.user && v.lasting })
-		if short > 0 && !keepsSeat && !s.noVouches {
-			f.appoint(s, now)
+		keepsSeat := slices.ContainsFunc(f.vouchers.seats, func(v activeVoucher) bool { return v.user == s.user && v.lasting })
+		if short > 0 && !keepsSeat && !s.owed.noVouches {
+			f.vouchers.appoint(s, now)
 			short--
 		}
 	}
@@ -96,7 +91,7 @@ const listenerPatience = 5 * time.Second
 // expectsListeners reports whether a lack of vouchers is likely to be their lag. If
 // thousands of jobs then replayed by themselves, the listeners would lag for good.
 func (f *Frontend) expectsListeners(now time.Time) bool {
-	return now.Sub(f.jobs.vouchedAt) < listenerPatience && f.tip.State.Policy.ListenersCountersign()
+	return now.Sub(f.vouchers.vouchedAt) < listenerPatience && f.tip.State.Policy.ListenersCountersign()
 }
 
 // connectedVouchers returns a session each of a few users who may vouch, but none that has fallen silent. They differ from call to call.

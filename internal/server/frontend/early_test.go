@@ -6,7 +6,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // A node that replays the log goes on hearing vouches for the newest epochs.
@@ -20,24 +19,24 @@ func TestEarlyVouchesCountOnceTheyAreDueIfTheyAreTrue(t *testing.T) {
 	for ahead.Size() < 6 {
 		grow(ahead)
 	}
-	f := &Frontend{Config: Config{Ledger: behind.Ledger}, tip: behind.History.Tip()}
-	f.vouchTable = vouchTable{latest: map[format.UserID]*latestVouch{}, vouched: &reply.Vouched{}}
+	p := new(panel)
+	p.begin(0, behind.History, nil)
 	now := time.Now()
 	for range maxEarly / 2 {
-		f.recordVouch(VouchMsg{Vouch: format.Vouch{Size: 1000}}, now)
+		p.recordVouch(VouchMsg{Vouch: format.Vouch{Size: 1000}}, now)
 	}
 	forged := ahead.Vouch(1, 6)
 	forged.Device = 2
 	for _, v := range []format.Vouch{ahead.Vouch(0, 5), ahead.Vouch(1, 5), ahead.Vouch(0, 3), ahead.Vouch(1, 3), ahead.Vouch(0, 6), forged} {
-		f.recordVouch(VouchMsg{Vouch: v}, now)
+		p.recordVouch(VouchMsg{Vouch: v}, now)
 	}
 
 	for _, want := range []uint64{0, 3, 3, 5, 5} {
 		grow(behind)
-		f.tip = behind.History.Tip()
-		f.recordEarlyVouches(now)
-		if f.vouched.Size != want {
-			t.Errorf("at size %d the history is vouched for up to %d, want %d", f.tip.Size(), f.vouched.Size, want)
+		p.tip = behind.History.Tip()
+		p.recordEarlyVouches(now)
+		if p.vouched.Size != want {
+			t.Errorf("at size %d the history is vouched for up to %d, want %d", p.tip.Size(), p.vouched.Size, want)
 		}
 	}
 }

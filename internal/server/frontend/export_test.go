@@ -10,7 +10,7 @@ func (f *Frontend) FillUp(user format.UserID) (free func()) {
 	add := func(bytes int) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.sessionOf(user).account(bytes, 0)
+		f.sessionOf(user).owed.account(bytes, 0)
 	}
 	add(admit.UserBuffered)
 	return func() { add(-admit.UserBuffered) }

@@ -25,7 +25,6 @@ type jobTable struct {
 	agreedAt  time.Time // when the state's date was last no later than the node's
 	startedAt time.Time
 	workedAt  time.Time             // when a job last signed something, or asked to be countersigned
-	vouchedAt time.Time             // when the vouched head last moved
 	soughtAt  time.Time             // when idle devices were last looked for
 	asked     map[*session]struct{} // to countersign, lately
 	slots     []slotUse             // by the slot's distance from format.FirstJob

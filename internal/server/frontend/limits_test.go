@@ -15,13 +15,15 @@ import (
 // bareFront returns one with no ledger, at the team's genesis.
 func bareFront() *Frontend {
 	f := &Frontend{tip: &epoch.Epoch{State: &state.State{Policy: team.Policy}}, limits: admit.NewTable(nil)}
-	f.vouched = new(reply.Vouched)
+	f.vouchers.vouched = new(reply.Vouched)
+	f.vouchers.tip = f.tip
 	f.isCurrent.Store(true)
 	return f
 }
 
 func (f *Frontend) sessionOf(user format.UserID) *session {
-	return &session{frontend: f, user: user, limits: f.limits.User(user)}
+	limits := f.limits.User(user)
+	return &session{frontend: f, user: user, limits: limits, owed: owed{outlook: &f.outlook, limits: limits}}
 }
 
 func saveOf(s *session, op format.Op, size int) *save {
@@ -31,7 +33,7 @@ func saveOf(s *session, op format.Op, size int) *save {
 
 func TestThereIsAlwaysRoomForSealsAndRevocations(t *testing.T) {
 	f := bareFront()
-	f.sessionOf(1).account(admit.UserBuffered, 0)
+	f.sessionOf(1).owed.account(admit.UserBuffered, 0)
 	takes := func(user format.UserID, op format.Op, size int) bool {
 		s := f.sessionOf(user)
 		return s.hasRoomFor(saveOf(s, op, size))
@@ -42,7 +44,7 @@ func TestThereIsAlwaysRoomForSealsAndRevocations(t *testing.T) {
 	if !takes(2, format.OpUpdate, 16<<20) {
 		t.Error("one user has taken another's room")
 	}
-	f.sessionOf(3).account(admit.NodeBuffered-admit.UserBuffered, 0)
+	f.sessionOf(3).owed.account(admit.NodeBuffered-admit.UserBuffered, 0)
 	if takes(2, format.OpUpdate, 1<<20) || takes(2, format.OpAmend, 1<<20) {
 		t.Error("a full node takes more")
 	}
@@ -53,14 +55,14 @@ func TestThereIsAlwaysRoomForSealsAndRevocations(t *testing.T) {
 
 func TestASlowVoucherHoldsUpUpdatesOnlyForAMoment(t *testing.T) {
 	f, now := bareFront(), time.Now()
-	f.past[0].due = 100
-	f.caughtUp = now
+	f.vouchers.past[0].due = 100
+	f.vouchers.caughtUp = now
 	slow, keepingUp := activeVoucher{user: 1, reached: 10}, activeVoucher{user: 2, reached: 100}
 	later := now.Add(2 * vouchTimeout)
-	if !f.mustPauseUpdates([]activeVoucher{slow, keepingUp}, 2, now) || !f.mustPauseUpdates([]activeVoucher{slow, slow}, 2, later) {
+	if !f.vouchers.mustPauseUpdates([]activeVoucher{slow, keepingUp}, 2, now) || !f.vouchers.mustPauseUpdates([]activeVoucher{slow, slow}, 2, later) {
 		t.Error("updates do not wait for vouchers that are behind")
 	}
-	if f.mustPauseUpdates([]activeVoucher{slow, keepingUp}, 2, later) {
+	if f.vouchers.mustPauseUpdates([]activeVoucher{slow, keepingUp}, 2, later) {
 		t.Error("one voucher keeps all updates waiting")
 	}
 }

@@ -3,6 +3,8 @@ package frontend
 import (
 	"math/bits"
 	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // A save waits for the slowest of the vouchers that it needs. So the high bits of a voucher's priority
@@ -17,7 +19,7 @@ const (
 )
 
 func (s *session) nearness() uint32 {
-	return maxNearness - uint32(min(bits.Len64(uint64(s.roundTrip/nearEnough)), maxNearness))
+	return maxNearness - uint32(min(bits.Len64(uint64(s.owed.standing().roundTrip/nearEnough)), maxNearness))
 }
 
 // leastRoundTrip returns the shortest that has the voucher's nearness.
@@ -26,44 +28,35 @@ func (s activeVoucher) leastRoundTrip() time.Duration {
 	return time.Duration(1<<steps>>1) * nearEnough
 }
 
-// noteRoundTrip is called for a frame that names a size of the history. If the client knows that
-// only from the last reply, the time since is no less than a round trip. The front's mutex is held.
-func (s *session) noteRoundTrip(size uint64, now time.Time) {
-	if size >= s.cursor.NewestSize && now.After(s.movedAt) {
-		s.roundTrip = min(s.roundTrip, now.Sub(s.movedAt))
-	}
-}
-
 // preferNearer appoints this node's nearest session, if an active voucher is much farther and others are at work.
-func (f *Frontend) preferNearer(now time.Time) {
+func (p *panel) preferNearer(all map[format.DeviceID][]*session, now time.Time) {
 	farthest := uint32(maxNearness)
-	for _, seat := range f.seats {
+	for _, seat := range p.seats {
 		farthest = min(farthest, seat.priority>>nearnessShift)
 	}
-	myTurn := now.UnixNano()/int64(turn)%int64(len(f.tip.State.Policy.Nodes)) == int64(f.Self)
-	if !myTurn || farthest+muchNearer > maxNearness || f.isQuiet(now) {
+	myTurn := now.UnixNano()/int64(turn)%int64(len(p.tip.State.Policy.Nodes)) == int64(p.self)
+	if !myTurn || farthest+muchNearer > maxNearness || p.isQuiet(now) {
 		return
 	}
 	var nearest *session
-	for _, sessions := range f.sessions {
+	for _, sessions := range all {
 		s := sessions[len(sessions)-1]
-		isNearer := s.nearness() >= farthest+muchNearer && (nearest == nil || s.roundTrip < nearest.roundTrip)
-		if isNearer && s.mayTakeSeat(now) {
+		isNearer := s.nearness() >= farthest+muchNearer && (nearest == nil || s.owed.standing().roundTrip < nearest.owed.standing().roundTrip)
+		if isNearer && p.maySeat(s, now) {
 			nearest = s
 		}
 	}
 	if nearest != nil {
-		f.appoint(nearest, now)
+		p.appoint(nearest, now)
 	}
 }
 
-// mayTakeSeat reports whether the session could be a further voucher, or stay one though its time is nearly over.
-func (s *session) mayTakeSeat(now time.Time) bool {
-	f := s.frontend
+// maySeat reports whether a session could be a further voucher, or stay one though its time is nearly over.
+func (p *panel) maySeat(s *session, now time.Time) bool {
 	if s.isActive() {
 		return s.activeUntil.Sub(now) <= successorLead
 	}
-	_, counts := voucherOf(f.tip.State.Policy, s.device)
-	isFree := now.After(s.backoffUntil) && !isActive(f.seats, s.user)
-	return counts && isFree && !s.noVouches
+	_, counts := voucherOf(p.tip.State.Policy, s.device)
+	isFree := now.After(s.backoffUntil) && !isActive(p.seats, s.user)
+	return counts && isFree && !s.owed.noVouches
 }

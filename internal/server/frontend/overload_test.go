@@ -53,20 +53,20 @@ func TestSavesGoOneItemAtATimeWhileVouchersStayBehind(t *testing.T) {
 		c := newBusyScene(t, 0)
 		c.save(3)
 		first := c.tip.Size()
-		c.holding = true
+		c.vouchers.holding = true
 		second := c.save(4).saves[0]
 		if second.appliedAt > 0 {
 			t.Fatal("a save was ordered while the vouchers had yet to reach the last")
 		}
 		c.commit()
-		c.holding = true
+		c.vouchers.holding = true
 		third := c.sessions[5][0]
 		third.saves = []*save{saveOf(third, format.OpUpdate, 1)}
 		third.release()
 		for _, size := range []uint64{first, second.appliedAt} {
-			c.vouched.Size = size
+			c.vouchers.vouched.Size = size
 			c.propose(time.Now())
-			if proposed := len(c.saves) == 0; proposed != (size > first) {
+			if proposed := len(c.sequencer.saves) == 0; proposed != (size > first) {
 				t.Errorf("with %d of %d vouched for, the next save is proposed: %v", size, second.appliedAt, proposed)
 			}
 		}

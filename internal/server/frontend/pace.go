@@ -22,19 +22,19 @@ const (
 )
 
 // Pace returns the least time between epochs that the clients call for.
-func (f *Frontend) Pace() time.Duration { return time.Duration(f.pace.Load()) }
+func (f *Frontend) Pace() time.Duration { return time.Duration(f.vouchers.pace.Load()) }
 
 // adjustPace is called with each sample of the sizes.
-func (f *Frontend) adjustPace(now time.Time) {
-	f.atWork.add(nil, now)
+func (p *panel) adjustPace(now time.Time) {
+	p.atWork.add(nil, now)
 	var wanted time.Duration
-	if devices := max(f.atWork.last, len(f.atWork.devices)); devices >= crowdSessions {
+	if devices := max(p.atWork.last, len(p.atWork.devices)); devices >= crowdSessions {
 		forCrowd := min(time.Duration(devices)*pacePerDevice, maxCrowdPace)
-		forBytes := min(f.atWork.timeBetweenTickets()/summariesPerTicket, maxSparsePace, time.Duration(devices)*pacePerDevice)
-		wanted = max(forCrowd, forBytes, min(f.delay.excess(now)/vouchDelayParts, maxPace))
+		forBytes := min(p.atWork.timeBetweenTickets()/summariesPerTicket, maxSparsePace, time.Duration(devices)*pacePerDevice)
+		wanted = max(forCrowd, forBytes, min(p.delay.excess(now)/vouchDelayParts, maxPace))
 	}
-	step := wanted - f.Pace()
-	f.pace.Add(int64(max(step/2, step/8))) // it rises fast, since a burst is soon over
+	step := wanted - time.Duration(p.pace.Load())
+	p.pace.Add(int64(max(step/2, step/8))) // it rises fast, since a burst is soon over
 }
 
 // A crowd counts the devices that have had tickets, at any node, second by second.

@@ -13,11 +13,11 @@ func (c *scene) vouchesTake(delay time.Duration) {
 	for range 2 * time.Second / tickEvery {
 		time.Sleep(tickEvery)
 		for d := range format.DeviceID(1000) {
-			c.atWork.add([]format.DeviceID{d}, time.Now())
+			c.vouchers.atWork.add([]format.DeviceID{d}, time.Now())
 		}
-		c.delay.await(c.tip.Size(), time.Now().Add(-delay))
-		c.delay.vouched(c.tip.Size(), time.Now())
-		c.sample(time.Now())
+		c.vouchers.delay.await(c.tip.Size(), time.Now().Add(-delay))
+		c.vouchers.delay.vouched(c.tip.Size(), time.Now())
+		c.vouchers.sample(time.Now())
 	}
 }
 
@@ -25,7 +25,7 @@ func TestEpochsAreFewerForLoadAndNotForDistance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const distance = 30 * time.Millisecond
 		c := newBusyScene(t, distance)
-		c.delay = vouchDelay{least: time.Millisecond} // of a voucher that has gone
+		c.vouchers.delay = vouchDelay{least: time.Millisecond} // of a voucher that has gone
 		for _, delay := range []time.Duration{distance, 2 * distance, distance} {
 			c.vouchesTake(delay)
 			if isSlowed := c.Pace().Round(time.Millisecond) > maxCrowdPace; isSlowed != (delay > distance) {
@@ -42,7 +42,7 @@ func TestAVoucherIsNotLateWhileAllAreAsSlow(t *testing.T) {
 		c.save(3)
 		for _, fastest := range []time.Duration{slow, time.Millisecond} {
 			c.vouchesTake(fastest)
-			if isLate := c.isLate(vouchProgress{at: time.Now().Add(-slow)}, time.Now()); isLate != (fastest < slow) {
+			if isLate := c.vouchers.isLate(vouchProgress{at: time.Now().Add(-slow)}, time.Now()); isLate != (fastest < slow) {
 				t.Errorf("while the fastest takes %v, one who takes %v is late: %v", fastest, slow, isLate)
 			}
 		}
@@ -57,8 +57,8 @@ func TestTheDelayIsThatOfAnEpochsFirstVouch(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(voucher, c.tip.Size())})
 		}
-		if c.delay.last != time.Millisecond {
-			t.Errorf("it is %v", c.delay.last)
+		if c.vouchers.delay.last != time.Millisecond {
+			t.Errorf("it is %v", c.vouchers.delay.last)
 		}
 	})
 }
@@ -66,11 +66,11 @@ func TestTheDelayIsThatOfAnEpochsFirstVouch(t *testing.T) {
 func TestDevicesThatWorkSeldomGetFewerEpochs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBusyScene(t, 0)
-		c.delay = vouchDelay{}
+		c.vouchers.delay = vouchDelay{}
 		for d := range format.DeviceID(12_000) {
 			time.Sleep(time.Second / 4000)
-			c.atWork.add([]format.DeviceID{d % 4000}, time.Now())
-			c.sample(time.Now())
+			c.vouchers.atWork.add([]format.DeviceID{d % 4000}, time.Now())
+			c.vouchers.sample(time.Now())
 		}
 		if pace := c.Pace().Round(time.Millisecond); pace != maxSparsePace {
 			t.Errorf("the pace is %v", pace)

@@ -25,23 +25,16 @@ func newRebuildQueues() rebuildQueues {
 	return rebuildQueues{semaphore.NewWeighted(2), semaphore.NewWeighted(2), semaphore.NewWeighted(2), map[format.UserID]*semaphore.Weighted{}}
 }
 
-// rebuildQueue returns where the session's next reply must wait its turn, or nil. The
-// front's mutex is held.
-func (s *session) rebuildQueue() *semaphore.Weighted {
-	f, base := s.frontend, s.cursor.Size
-	if s.refusal != nil || !s.replyDue() {
+// rebuildQueue returns where the session must wait its turn to build a reply, or nil.
+func (s *session) rebuildQueue(next *pendingReply) *semaphore.Weighted {
+	switch f := s.frontend; {
+	case next.startsFrom == 0 || f.Ledger.History.Recent(next.startsFrom):
 		return nil
-	}
-	if s.jumps() {
-		base = f.vouched.Size
-	}
-	switch {
-	case base >= f.tip.Size() || f.Ledger.History.Recent(base):
-		return nil
-	case base == f.vouched.Size || s.isActive():
+	case next.isVouching:
 		return f.rebuilds.vouching
+	default:
+		return f.rebuilds.solo
 	}
-	return f.rebuilds.solo
 }
 
 // awaitRebuildPermit returns when the session has a turn, or nil if it has ended or needs
@@ -57,9 +50,8 @@ func (s *session) awaitRebuildPermit(queue *semaphore.Weighted) (over func()) {
 				return
 			}
 			s.conn.Send(wire.KindHeartbeat, wire.Nothing)
-			s.frontend.mu.Lock()
-			needed = s.rebuildQueue() != nil
-			s.frontend.mu.Unlock()
+			var next pendingReply
+			needed = s.refusal.Load() == nil && s.owed.plan(&next, time.Now()) && s.rebuildQueue(&next) != nil
 		}
 	})
 	if queue.Acquire(ctx, 1) != nil {

@@ -25,7 +25,9 @@ func connected(ctx context.Context, t *testing.T) (*session, *wire.Conn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { client.Close() })
-	return &session{frontend: new(Frontend), conn: <-accepted, ctx: ctx, refusal: new(wire.SessionRefusal)}, client
+	s := &session{frontend: new(Frontend), conn: <-accepted, ctx: ctx}
+	s.refusal.Store(new(wire.SessionRefusal))
+	return s, client
 }
 
 func TestWaitingForAnOldTurn(t *testing.T) {

@@ -194,7 +194,7 @@ func (f *Frontend) askToConfirmTime(now time.Time) {
 	for _, sessions := range f.sessions {
 		s := sessions[0]
 		_, counts := voucherOf(f.tip.State.Policy, s.device)
-		if s.cursor.NewestSize >= forced && !asked[s.user] && counts {
+		if counts && !asked[s.user] && s.owed.standing().newestSize >= forced {
 			asked[s.user] = true
 			s.hasRecalls.Store(true) // even an empty recall asks for the time
 			s.wakeUp()

@@ -37,7 +37,7 @@ func TestUsersAreAskedAgainUntilABreakIsConfirmed(t *testing.T) {
 	defer server.Close()
 	f := bareFront()
 	f.tip = &epoch.Epoch{State: server.History.Tip().State}
-	s := &session{frontend: f, cursor: reply.Cursor{Size: 1, NewestSize: 1}}
+	s := &session{frontend: f, owed: owed{cursor: reply.Cursor{Size: 1, NewestSize: 1}}}
 	f.sessions = map[format.DeviceID][]*session{0: {s}}
 	now := time.Now()
 	asksWithin := func(d time.Duration) (asks int) {

@@ -37,14 +37,14 @@ func newBusyScene(t *testing.T, roundTrip time.Duration) *scene {
 	for device := range format.DeviceID(6) {
 		s := c.sessionOf(format.UserID(device))
 		s.device = device
-		s.cursor = reply.Cursor{Size: 1, NewestSize: 1}
-		s.roundTrip = roundTrip
+		s.owed.cursor = reply.Cursor{Size: 1, NewestSize: 1}
+		s.owed.roundTrip = roundTrip
 		c.sessions[device] = []*session{s}
 		if device < 3 {
-			c.appoint(s, time.Now())
+			c.vouchers.appoint(s, time.Now())
 		}
 	}
-	c.scheduleVouchers(time.Now())
+	c.advance(time.Now())
 	c.read(5)
 	return c
 }
@@ -62,7 +62,7 @@ func (c *scene) read(device format.DeviceID) *session { return c.readPath(device
 func (c *scene) readPath(device format.DeviceID, path string) *session {
 	s, reads := c.sessions[device][0], make([]read, 1)
 	reads[0].Queries = []format.Query{{Path: fx.Path(path)}}
-	c.tickets = append(c.tickets, ticket{session: s, hash: randomHash(), reads: reads})
+	c.sequencer.tickets = append(c.sequencer.tickets, ticket{session: s, hash: randomHash(), reads: reads})
 	c.commit()
 	return s
 }
@@ -74,6 +74,11 @@ func (c *scene) save(device format.DeviceID) *session {
 	c.commit()
 	return s
 }
+
+func (s *session) neededSize() uint64 { least, _ := s.owed.neededSizes(); return least }
+func (s *session) wantedSize() uint64 { _, most := s.owed.neededSizes(); return most }
+func (s *session) reach() uint64      { return s.owed.reach(s.owed.outlook.Load()) }
+func (s *session) replyDue() bool     { return s.owed.isDue(s.owed.outlook.Load()) }
 
 func (s *session) canBeAnswered() bool { return s.neededSize() > 0 && s.neededSize() <= s.reach() }
 
@@ -91,7 +96,7 @@ func TestASaveTakesOneEpochAndHoldsUpOnlyTheReadsThatMeetIt(t *testing.T) {
 			t.Error("one vouch is enough")
 		}
 		c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(1, saved)})
-		if !saver.canBeAnswered() || !there.canBeAnswered() || len(c.proposed)+len(c.tickets) > 0 {
+		if !saver.canBeAnswered() || !there.canBeAnswered() || len(c.proposed)+len(c.sequencer.tickets) > 0 {
 			t.Error("they wait for more than vouches")
 		}
 	})
@@ -112,8 +117,8 @@ func TestASaveThatIsSentAgainGetsAnotherTicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBusyScene(t, 0)
 		saver := c.save(3)
-		saver.receipts = nil // as in a new session
-		c.scheduleVouchers(time.Now())
+		saver.owed.receipts = nil // as in a new session
+		c.advance(time.Now())
 		if c.commit(); saver.neededSize() == 0 {
 			t.Error("it has none")
 		}
@@ -141,14 +146,14 @@ func TestNearerSessionsTakeTheSeatsOfFarVouchers(t *testing.T) {
 		far := []format.DeviceID{0, 1, 2, 5}
 		near := []*session{c.sessions[3][0], c.sessions[4][0]}
 		for _, s := range near {
-			s.roundTrip = time.Millisecond
+			s.owed.roundTrip = time.Millisecond
 		}
 		for tick := range 3 * minActiveTime / tickEvery { // so their first terms end
 			time.Sleep(tickEvery)
-			c.preferNearer(time.Now())
+			c.vouchers.preferNearer(c.sessions, time.Now())
 			c.read(far[int(tick)%len(far)])
-			if tick > 1 && (!near[0].isActive() || !near[1].isActive() || lasting(c.seats, 0) > 4) {
-				t.Fatalf("at tick %d the seats are %v", tick, c.seats)
+			if tick > 1 && (!near[0].isActive() || !near[1].isActive() || lasting(c.vouchers.seats, 0) > 4) {
+				t.Fatalf("at tick %d the seats are %v", tick, c.vouchers.seats)
 			}
 		}
 	})
@@ -164,10 +169,10 @@ func TestNothingWaitsForVouchesThatAreNotDue(t *testing.T) {
 		c.commit()
 		capped := c.read(4)
 
-		resender.saves[0].appliedAt = 0 // as in a new session
+		resender.saves[0].appliedAt, resender.owed.saves = 0, nil // as in a new session
 		resender.saves[0].needsReceipt = false
 		resender.noteCounter(1, time.Now())
-		capped.reads = nil
+		capped.owed.reads = nil
 		capped.demandRelease(slices.Repeat([]uint64{c.tip.Size()}, format.MaxDevicePins), time.Now())
 		if !resender.replyDue() || !capped.replyDue() {
 			t.Errorf("a seal that is sent again is answered: %v; a device at the cap: %v", resender.replyDue(), capped.replyDue())
@@ -178,13 +183,13 @@ func TestNothingWaitsForVouchesThatAreNotDue(t *testing.T) {
 // Each that is replaced still vouches for what it was sent, and so makes its successor look slow too.
 func TestWhileAllAreSlowANewVoucherHasTimeToAnswer(t *testing.T) {
 	f, appointed := bareFront(), time.Now()
-	f.past[0] = sizeSample{due: 30, vouched: 20}
-	isLateAfter := func(d time.Duration) bool { return f.isLate(vouchProgress{10, appointed}, appointed.Add(d)) }
+	f.vouchers.past[0] = sizeSample{due: 30, vouched: 20}
+	isLateAfter := func(d time.Duration) bool { return f.vouchers.isLate(vouchProgress{10, appointed}, appointed.Add(d)) }
 	if !isLateAfter(lateAfter) {
 		t.Error("one that is slower than the others stays")
 	}
-	f.silence = time.Second
-	if isLateAfter(f.silence/2) || !isLateAfter(2*f.silence) {
+	f.vouchers.silence = time.Second
+	if isLateAfter(f.vouchers.silence/2) || !isLateAfter(2*f.vouchers.silence) {
 		t.Error("it is replaced before it could answer, or never")
 	}
 }
@@ -196,13 +201,13 @@ func TestEpochsAreFewerForACrowdAndWhileItIsBehind(t *testing.T) {
 			for range 3 * time.Second / tickEvery {
 				time.Sleep(tickEvery)
 				for d := range devices {
-					c.atWork.add([]format.DeviceID{d}, time.Now())
+					c.vouchers.atWork.add([]format.DeviceID{d}, time.Now())
 				}
-				c.sample(time.Now())
+				c.vouchers.sample(time.Now())
 			}
 			return c.Pace().Round(time.Millisecond)
 		}
-		c.vouched = &reply.Vouched{Size: c.tip.Size()}
+		c.vouchers.vouched = &reply.Vouched{Size: c.tip.Size()}
 		crowd := paceWith(800)
 		c.save(3) // for which nobody vouches
 		if behind, few := paceWith(100), paceWith(3); crowd != 2*time.Millisecond || behind <= maxCrowdPace || few != 0 {
@@ -214,11 +219,11 @@ func TestEpochsAreFewerForACrowdAndWhileItIsBehind(t *testing.T) {
 func TestWhileVouchersAreSlowASeatIsHeldBeforeItsFirstVouch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		here, there := newBusyScene(t, 0), newBusyScene(t, 0)
-		here.silence, there.silence = time.Second, time.Second
-		here.Broadcast = func(m PeerMsg) { there.ReceiveVouch(*m.Vouch) }
-		here.appoint(here.sessions[3][0], time.Now())
-		here.appoint(here.sessions[4][0], time.Now())
-		if seats := there.activeVouchers(nil, time.Now()); !isActive(seats, 3) || there.vouched.Size > 0 || len(there.Ledger.History.Vouches()) > 0 {
+		here.vouchers.silence, there.vouchers.silence = time.Second, time.Second
+		here.vouchers.broadcast = func(m PeerMsg) { there.ReceiveVouch(*m.Vouch) }
+		here.vouchers.appoint(here.sessions[3][0], time.Now())
+		here.vouchers.appoint(here.sessions[4][0], time.Now())
+		if seats := there.vouchers.activeVouchers(nil, time.Now()); !isActive(seats, 3) || there.vouchers.vouched.Size > 0 || len(there.Ledger.History.Vouches()) > 0 {
 			t.Errorf("the seats are %v, or an announcement counts as a vouch", seats)
 		}
 	})

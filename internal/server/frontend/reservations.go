@@ -32,14 +32,13 @@ func (f *Frontend) proposeEmptyEpoch(before uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	late := f.lateWriters(before)
-	if len(late) > 0 && len(f.tickets) == 0 {
+	if len(late) > 0 && f.sequencer.queued.Load() == 0 {
 		now := time.Now()
 		for _, device := range late {
 			policy := f.tip.State.Policy
 			f.limits.User(policy.Devices[device].User).ChargeReserve(policy, admit.LeastCharge, now)
 		}
-		f.tickets = append(f.tickets, ticket{hash: randomHash()})
-		f.propose(now)
+		f.sequencer.proposeTicket(ticket{hash: randomHash()}, now)
 	}
 	return len(late) > 0
 }

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/fair"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
 // Blocks go through the log, which spares a save one wait for disks, as
@@ -29,13 +30,13 @@ type save struct {
 	needsReceipt     bool
 	stored           bool   // its blocks are safe, or will be with the log
 	waitedForHolders bool   // at some time, for leases in its way
-	released         bool   // to the proposer
+	released         bool   // to the sequencer
 	appliedAt        uint64 // a size of the history that holds its counter, once there is one
 }
 
 // settled reports whether there is no more point in proposing s.
 func (s *save) settled() bool {
-	return s.appliedAt > 0 || s.session.closed || s.session.refusal != nil || s.session.stranded
+	return s.appliedAt > 0 || s.session.closed.Load() || s.session.refusal.Load() != nil || s.session.stranded
 }
 
 func (s *session) handleSave(r *wire.Request, size int) error {
@@ -147,16 +148,15 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 		return false, s.declineSave(structure.Counter, overAllowance, now)
 	}
 	s.saves = append(s.saves, v)
-	s.account(v.size, 0)
+	s.open(v.size, 0, 1, now)
 	s.noteRenewal(structure.Renewal)
 	f.stats.Saves++
-	s.operations++
-	s.markBusy(now)
 	s.noteCounter(counter, now)
 	if v.appliedAt > 0 {
-		f.scheduleVouchers(now)
+		f.advance(now)
+	} else {
+		f.propose(now)
 	}
-	f.propose(now)
 	return v.appliedAt == 0 && !v.stored, nil
 }
 
@@ -170,7 +170,7 @@ func (s *session) storeBlocks(v *save, blocks [][]byte, others []format.Hash) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.checks[s.device] == c && !s.closed {
+	if f.checks[s.device] == c && !s.closed.Load() {
 		delete(f.checks, s.device)
 	}
 	if v.appliedAt > 0 { // another node has had it ordered
@@ -201,10 +201,11 @@ func (s *session) noteCounter(counter uint32, now time.Time) {
 			break
 		}
 		if v.appliedAt == 0 {
-			v.appliedAt = s.frontend.due
+			v.appliedAt = s.frontend.vouchers.due
 			v.ordered = now
 			s.frontend.shares.Refund(&v.deposit)
-			s.markWaiting(now)
+			s.owed.saveApplied(appliedSave{reply.Save{Counter: v.entry.Structure.Counter, Hash: v.hash}, v.appliedAt, v.needsReceipt}, now)
+			s.frontend.waiting[s] = struct{}{}
 		}
 	}
 	s.stranded = s.followsALoser()

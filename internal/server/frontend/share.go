@@ -8,7 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
-// A save waits in its session until package fair admits it, and is then the proposer's.
+// A save waits in its session until package fair admits it, and is then the sequencer's.
 
 // A search for the holds in a save's way stops reads too, so its time counts this many times.
 const searchWeight = 3
@@ -28,7 +28,7 @@ func (s *session) sender(isIdle bool) fair.Sender {
 	return fair.Sender{User: s.user, Device: s.sealAccount(), IsIdle: isIdle, HasHolds: s.hasHolds, IsBarred: isExpired}
 }
 
-// release hands the proposer those saves that are ready, in order.
+// release hands the sequencer those saves that are ready, in order.
 func (s *session) release() {
 	f, isIdle := s.frontend, true
 	s.throttled = false
@@ -48,7 +48,7 @@ func (s *session) release() {
 			s.treeWasFull.Store(true)
 		}
 		v.released = true
-		f.saves = append(f.saves, v)
+		f.sequencer.queueSave(v)
 	}
 }
 
@@ -67,7 +67,7 @@ func (s *session) admit(v *save, isIdle bool) bool {
 	return true
 }
 
-// withdraw takes a save back from the proposer if it may have to wait, for its user's
+// withdraw takes a save back from the sequencer if it may have to wait, for its user's
 // share or for a hold that is still young. It reports whether it did.
 func (v *save) withdraw() bool {
 	s, f := v.session, v.session.frontend
@@ -90,7 +90,8 @@ func (f *Frontend) charge(epochs []*epoch.Epoch, now time.Time) {
 	if !f.isCurrent.Load() {
 		return // a node that catches up applies epochs faster than they were made
 	}
-	entry := fair.Entry{VouchLag: time.Duration(f.vouchLag.Load()), Ordering: time.Duration(f.ordering.Load())}
+	entry := fair.Entry{VouchLag: time.Duration(f.vouchers.vouchLag.Load())}
+	entry.Ordering, _ = f.sequencer.waits(now)
 	for _, e := range epochs {
 		for i, bytes := range e.Bytes {
 			s := &e.Counted[i].Structure

@@ -29,13 +29,13 @@ func TestAUserWhoKeepsTheNodeBusyWaitsExceptToSeal(t *testing.T) {
 			t.Helper()
 			busy.release()
 			other.release()
-			if len(f.saves) != want {
-				t.Fatalf("%s, %d saves are with the proposer", when, len(f.saves))
+			if len(f.sequencer.saves) != want {
+				t.Fatalf("%s, %d saves are with the proposer", when, len(f.sequencer.saves))
 			}
 		}
 		check("at first", 3)
 		f.charge(f.entryOf(device, 1<<10, 16<<20, time.Hour), time.Now())
-		f.requeue()
+		f.sequencer.requeue()
 		check("after a costly epoch", 2)
 		time.Sleep(time.Second)
 		check("once that is paid for", 3)
@@ -50,7 +50,7 @@ func TestEveryWayOutOfTheProposerReturnsTheDeposit(t *testing.T) {
 		"closed":    (*session).unregister,
 	} {
 		f := bareFront()
-		f.due = 1
+		f.vouchers.due = 1
 		f.sessions = map[format.DeviceID][]*session{}
 		f.waiting = map[*session]struct{}{}
 		bulk, sibling := f.sessionOf(1), f.sessionOf(1)
@@ -154,16 +154,16 @@ func TestASaveThatWasLeftOutIsLookedAtAgainWhileThereAreHolds(t *testing.T) {
 	s := f.sessionOf(1)
 	v := saveOf(s, format.OpUpdate, 1)
 	v.released = true
-	f.inflight = []*batch{{saves: []*save{v}}}
-	f.requeue()
-	if len(f.saves) > 0 || v.released || !s.throttled {
+	f.sequencer.inflight = []*batch{{saves: []*save{v}}}
+	f.sequencer.requeue()
+	if len(f.sequencer.saves) > 0 || v.released || !s.throttled {
 		t.Error("the save was not handed back to its session")
 	}
 	f.tip.Header.Holders = 0
 	f.aged = 7
 	s.saves = []*save{v}
 	s.release()
-	if len(f.saves) != 1 || v.entry.UnagedFrom != f.aged+1 || v.entry.Void {
+	if len(f.sequencer.saves) != 1 || v.entry.UnagedFrom != f.aged+1 || v.entry.Void {
 		t.Errorf("the save was not proposed again with the node's new word on the time: %+v", v.entry)
 	}
 }

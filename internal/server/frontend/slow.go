@@ -115,9 +115,8 @@ func (f *Frontend) checkHealth(status LogStatus, now time.Time) {
 	elapsed := max(now.Sub(h.lastTick), 0)
 	h.lastTick = now
 	h.stalls.add(max(elapsed-tickEvery, 0), elapsed)
-	if len(f.inflight) > 0 {
-		h.itemTook = max(h.itemTook, now.Sub(f.inflight[0].sent))
-	}
+	_, oldest := f.sequencer.waits(now)
+	h.itemTook = max(h.itemTook, oldest)
 	f.pressure.longest = max(f.pressure.longest, h.itemTook, elapsed-tickEvery)
 	if h.itemTook > 0 {
 		h.items.add(h.itemTook, elapsed)

@@ -39,14 +39,14 @@ func TestOnlyANodeMuchSlowerThanTheOthersSendsItsClientsAway(t *testing.T) {
 			if c.cameBack {
 				f.redirectedAt[0] = time.Now()
 			}
-			for began := time.Now(); time.Since(began) <= c.length && s.refusal == nil; time.Sleep(c.tick) {
+			for began := time.Now(); time.Since(began) <= c.length && s.refusal.Load() == nil; time.Sleep(c.tick) {
 				for _, c.others.Node = range []format.NodeID{1, 2} {
 					f.ReceiveLatency(c.others)
 				}
 				f.health.itemTook = c.item
 				f.checkHealth(LogStatus{Ready: true}, time.Now())
 			}
-			if sentAway := s.refusal != nil; sentAway != c.want {
+			if sentAway := s.refusal.Load() != nil; sentAway != c.want {
 				t.Errorf("%s: sent away: %v", name, sentAway)
 			}
 		})

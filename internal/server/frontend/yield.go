@@ -20,7 +20,7 @@ func (f *Frontend) ReceiveYield(device format.DeviceID) {
 // askToYield is called with the front's mutex held.
 func (f *Frontend) askToYield(device format.DeviceID) {
 	for _, s := range f.sessions[device] {
-		if s.refusal == nil {
+		if s.refusal.Load() == nil {
 			s.yield.Store(true)
 			s.wakeUp()
 		}

@@ -71,7 +71,7 @@ func (s *session) awaitZones(reply *wire.Reply) error {
 		}
 	}
 	s.waiveZones = waive
-	closed := s.closed
+	closed := s.closed.Load()
 	f.mu.Unlock()
 	if closed { // so its saves are no longer known
 		return net.ErrClosed
