@@ -36,21 +36,20 @@ func (f *Frontend) HearChecking(c Checking) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if c.Device.IsJob() || f.tip.State.Policy.Device(c.Device) != nil {
-		f.checking[c] = time.Now()
+		f.leases.checking[c] = time.Now()
 	}
 	if c.Device.IsJob() { // its renewals wait behind that update
-		f.slotUse(c.Device).at = time.Now()
+		f.jobs.slotUse(c.Device).at = time.Now()
 	}
 }
 
 // breaksHeldUpLock reports whether a take would break a lock that its holder cannot renew for now.
-func (s *session) breaksHeldUpLock(structure *format.Structure, now time.Time) bool {
-	f := s.frontend
-	if len(f.checking) == 0 {
+func (l *leases) breaksHeldUpLock(structure *format.Structure, now time.Time) bool {
+	if len(l.checking) == 0 {
 		return false
 	}
-	runOut := max(f.tip.Header.QuorumAged, structure.AgedSize())
-	return slices.ContainsFunc(f.tip.BlockingHolds(structure), func(o state.BlockingHold) bool {
-		return o.Renewed <= runOut && now.Sub(f.checking[Checking{o.Device, o.Incarnation}]) < format.LeaseTerm
+	runOut := max(l.tip.Header.QuorumAged, structure.AgedSize())
+	return slices.ContainsFunc(l.tip.BlockingHolds(structure), func(o state.BlockingHold) bool {
+		return o.Renewed <= runOut && now.Sub(l.checking[Checking{o.Device, o.Incarnation}]) < format.LeaseTerm
 	})
 }

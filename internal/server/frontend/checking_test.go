@@ -17,22 +17,22 @@ func TestACheckProtectsOnlyTheLocksOfItsOwnIncarnation(t *testing.T) {
 	server.OrderOps(team.Client(holder).SignCounted(format.Structure{Op: format.OpSeal, Incarnation: crashed, Renewal: lock}))
 	f := bareFront()
 	f.tip = server.History.Tip()
-	f.checking = map[Checking]time.Time{}
+	f.leases.tip = f.tip
+	f.leases.checking = map[Checking]time.Time{}
 	take := &format.Structure{Device: waiter, Op: format.OpSeal, Incarnation: 3, Renewal: lock}
 	take.View = server.History.Head(server.Size())
 	take.Aged = take.View.Size
-	s := f.sessionOf(1)
 
 	now := time.Now()
 	f.HearChecking(Checking{holder, restarted})
-	if s.breaksHeldUpLock(take, now) {
+	if f.leases.breaksHeldUpLock(take, now) {
 		t.Error("the lock of a process that has crashed is kept for it")
 	}
 	f.HearChecking(Checking{holder, crashed})
-	if !s.breaksHeldUpLock(take, now) {
+	if !f.leases.breaksHeldUpLock(take, now) {
 		t.Error("the lock of the process whose update is being checked can be broken")
 	}
-	if s.breaksHeldUpLock(take, time.Now().Add(format.LeaseTerm)) {
+	if f.leases.breaksHeldUpLock(take, time.Now().Add(format.LeaseTerm)) {
 		t.Error("the lock is still kept a term after the last word of the check")
 	}
 }

@@ -18,6 +18,9 @@ const errTooManyJobs = wire.Refusal("too many jobs are at work")
 
 // jobTable is what a node knows of the jobs. The front's mutex guards it.
 type jobTable struct {
+	clock func() time.Time // the calendar, or nil
+	tip   *epoch.Epoch
+
 	callers   map[*Caller]struct{}
 	checkedAt uint64 // the date at which their tokens were last checked for expiry
 	dates     peerDates
@@ -30,43 +33,43 @@ type jobTable struct {
 	slots     []slotUse             // by the slot's distance from format.FirstJob
 }
 
-func newJobTable(now time.Time) jobTable {
-	return jobTable{callers: map[*Caller]struct{}{}, asked: map[*session]struct{}{}, agreedAt: now, startedAt: now}
+func newJobTable(clock func() time.Time, tip *epoch.Epoch, now time.Time) jobTable {
+	return jobTable{clock: clock, tip: tip, callers: map[*Caller]struct{}{}, asked: map[*session]struct{}{}, agreedAt: now, startedAt: now}
 }
 
 // calendarGrace is how long right clocks get to set back a calendar that wrong ones have moved.
 const calendarGrace = 5 * time.Second
 
 // calendar returns the date by which the node judges tokens: the later of its own and the agreed one, or the state's if that stays later still.
-func (f *Frontend) calendar() uint64 {
-	if f.Clock == nil {
-		return f.tip.Header.Date
+func (j *jobTable) calendar() uint64 {
+	if j.clock == nil {
+		return j.tip.Header.Date
 	}
-	own := max(f.ownDate(), f.jobs.peersDate)
-	if f.tip.Header.Date <= own {
-		f.jobs.agreedAt = time.Now()
+	own := max(j.ownDate(), j.peersDate)
+	if j.tip.Header.Date <= own {
+		j.agreedAt = time.Now()
 	}
-	if time.Since(f.jobs.agreedAt) < calendarGrace {
+	if time.Since(j.agreedAt) < calendarGrace {
 		return own
 	}
-	return f.tip.Header.Date
+	return j.tip.Header.Date
 }
 
-func (f *Frontend) ownDate() uint64 {
-	if f.Clock == nil {
+func (j *jobTable) ownDate() uint64 {
+	if j.clock == nil {
 		return 0
 	}
-	return uint64(max(f.Clock().Unix(), 0))
+	return uint64(max(j.clock().Unix(), 0))
 }
 
 // checkToken returns why a token does not work, if it does not.
-func (f *Frontend) checkToken(t *format.TokenGrant) error {
+func (j *jobTable) checkToken(t *format.TokenGrant) error {
 	const usualSkew = 60 // seconds
-	err := f.tip.CheckToken(t, f.calendar())
-	if err != state.ErrTokenExpired || f.Clock == nil {
+	err := j.tip.CheckToken(t, j.calendar())
+	if err != state.ErrTokenExpired || j.clock == nil {
 		return err
 	}
-	if f.jobs.dates.earliest(f.tip.State.Policy.Nodes, f.ownDate(), time.Now())+usualSkew < t.Expires {
+	if j.dates.earliest(j.tip.State.Policy.Nodes, j.ownDate(), time.Now())+usualSkew < t.Expires {
 		return wire.ErrClocksDisagree
 	}
 	return err
@@ -90,8 +93,8 @@ func (f *Frontend) admitJob(conn *wire.Conn) (*Caller, error) {
 func (f *Frontend) tryAdmitJob(conn *wire.Conn, job *format.Job) (*Caller, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	err := f.checkToken(&job.Token)
-	if err == nil && f.Clock != nil && job.Token.Expires > f.calendar()+format.MaxTokenLife {
+	err := f.jobs.checkToken(&job.Token)
+	if err == nil && f.Clock != nil && job.Token.Expires > f.jobs.calendar()+format.MaxTokenLife {
 		err = state.ErrTokenTooLong
 	}
 	if f.Closed() || f.Ledger.Tree.Halted() {
@@ -130,43 +133,44 @@ func (g *Caller) firstEpoch() uint64 {
 	return 0
 }
 
-// noteJobs is given each new epoch, and whether it has changed the policy.
-func (f *Frontend) noteJobs(e *epoch.Epoch, amended bool, now time.Time) {
+// noteEpoch is given each new epoch, and whether it has changed the policy.
+func (j *jobTable) noteEpoch(e *epoch.Epoch, amended bool, now time.Time) {
+	j.tip = e
 	mayEndTokens := amended
 	for i := range e.Counted {
 		s := &e.Counted[i].Structure
 		mayEndTokens = mayEndTokens || s.Update.Token != nil && e.Counted[i].Result.Status == format.OK
 		if s.Job != nil {
-			*f.slotUse(s.Device) = slotUse{s.Job.Hash(), now}
-			f.jobs.workedAt = now
+			*j.slotUse(s.Device) = slotUse{s.Job.Hash(), now}
+			j.workedAt = now
 		}
 	}
 	if mayEndTokens {
-		f.dismissJobs(func(*format.TokenGrant) bool { return true })
+		j.dismiss(func(*format.TokenGrant) bool { return true })
 	}
 }
 
-// expireJobs dismisses the jobs whose tokens have run out.
-func (f *Frontend) expireJobs() {
-	f.jobs.peersDate = f.jobs.dates.agreed(f.tip.State.Policy.Nodes, f.ownDate(), time.Now())
-	date := f.calendar()
-	if date != f.jobs.checkedAt {
-		f.jobs.checkedAt = date
-		f.dismissJobs(func(t *format.TokenGrant) bool { return t.Expires <= date })
+// expire dismisses the jobs whose tokens have run out.
+func (j *jobTable) expire() {
+	j.peersDate = j.dates.agreed(j.tip.State.Policy.Nodes, j.ownDate(), time.Now())
+	date := j.calendar()
+	if date != j.checkedAt {
+		j.checkedAt = date
+		j.dismiss(func(t *format.TokenGrant) bool { return t.Expires <= date })
 	}
 }
 
-// dismissJobs checks the tokens that isSuspect picks, and dismisses the jobs of those that no longer work.
-func (f *Frontend) dismissJobs(isSuspect func(*format.TokenGrant) bool) {
+// dismiss checks the tokens that isSuspect picks, and dismisses the jobs of those that no longer work.
+func (j *jobTable) dismiss(isSuspect func(*format.TokenGrant) bool) {
 	verdicts := map[format.Signature]error{}
-	for g := range f.jobs.callers {
+	for g := range j.callers {
 		t := &g.job.Token
 		if !isSuspect(t) {
 			continue
 		}
 		why, isKnown := verdicts[t.Signature]
 		if !isKnown {
-			why = f.checkToken(t)
+			why = j.checkToken(t)
 			verdicts[t.Signature] = why
 		}
 		if why != nil {

@@ -16,7 +16,7 @@ import (
 func bareFront() *Frontend {
 	f := &Frontend{tip: &epoch.Epoch{State: &state.State{Policy: team.Policy}}, limits: admit.NewTable(nil)}
 	f.vouchers.vouched = new(reply.Vouched)
-	f.vouchers.tip = f.tip
+	f.vouchers.tip, f.leases.tip = f.tip, f.tip
 	f.isCurrent.Store(true)
 	return f
 }

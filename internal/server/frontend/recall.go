@@ -44,8 +44,12 @@ func (r *RecallMsg) Code(c *codec.Coder) {
 	r.Path.Code(c)
 }
 
-// recalls is a node's part in leases and locks.
-type recalls struct {
+// leases is a node's part in leases and locks. The front's mutex guards it.
+type leases struct {
+	broadcast func(PeerMsg)
+	sessions  map[format.DeviceID][]*session // the front's
+
+	tip      *epoch.Epoch
 	heads    elapsed.Heads
 	aged     uint64 // the size that the history had nodeTerm ago
 	writes   recentWrites
@@ -65,25 +69,25 @@ type recallTimes struct{ first, last time.Time }
 func (f *Frontend) ReceiveRecall(r *RecallMsg) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.recall(r, time.Now())
+	f.leases.recall(r, time.Now())
 }
 
-func (f *Frontend) recallEverywhere(r *RecallMsg, now time.Time) {
-	f.Broadcast(PeerMsg{Recall: r})
-	f.recall(r, now)
+func (l *leases) recallEverywhere(r *RecallMsg, now time.Time) {
+	l.broadcast(PeerMsg{Recall: r})
+	l.recall(r, now)
 }
 
-func (f *Frontend) recall(r *RecallMsg, now time.Time) {
-	f.writes.note(r.Path, true, noDevice, now)
-	f.heldUp.note(r.Path, true, noDevice, now)
+func (l *leases) recall(r *RecallMsg, now time.Time) {
+	l.writes.note(r.Path, true, noDevice, now)
+	l.heldUp.note(r.Path, true, noDevice, now)
 	for _, id := range r.Leases {
-		times, known := f.recalled[id]
+		times, known := l.recalled[id]
 		if !known {
 			times.first = now
 		}
 		times.last = now
-		f.recalled[id] = times
-		for _, s := range f.sessions[id.Device] {
+		l.recalled[id] = times
+		for _, s := range l.sessions[id.Device] {
 			s.recall(id)
 		}
 	}
@@ -111,67 +115,68 @@ func (s *session) sendRecalls() {
 	s.conn.Send(wire.KindRecall, &recalls)
 }
 
-// noteHolds is called with each new epoch.
-func (f *Frontend) noteHolds(e *epoch.Epoch, now time.Time) {
-	f.heads.Observe(e.Size(), now)
+// noteEpoch is called with each new epoch.
+func (l *leases) noteEpoch(e *epoch.Epoch, now time.Time) {
+	l.tip = e
+	l.heads.Observe(e.Size(), now)
 	for i := range e.Counted {
 		n := &e.Counted[i]
 		switch n.Result.Status {
 		case format.OK:
-			f.writes.noteUpdate(&n.Structure, false, now)
+			l.writes.noteUpdate(&n.Structure, false, now)
 		case format.Leased:
-			f.writes.noteUpdate(&n.Structure, true, now)
-			f.heldUp.noteUpdate(&n.Structure, true, now)
-			for _, name := range f.tip.LinkedNames(&n.Structure) {
-				f.writes.note(name, true, n.Structure.Device, now)
-				f.heldUp.note(name, true, n.Structure.Device, now)
+			l.writes.noteUpdate(&n.Structure, true, now)
+			l.heldUp.noteUpdate(&n.Structure, true, now)
+			for _, name := range l.tip.LinkedNames(&n.Structure) {
+				l.writes.note(name, true, n.Structure.Device, now)
+				l.heldUp.note(name, true, n.Structure.Device, now)
 			}
-			f.recallFor(&n.Structure, now)
+			l.recallFor(&n.Structure, now)
 		case format.Locked:
-			f.tellLockHolders(&n.Structure)
+			l.tellLockHolders(&n.Structure)
 		}
 	}
 }
 
 // recallFor recalls the leases that an update in the log has met. News between nodes
 // can be lost, and a node that went on renewing would keep that update out for ever.
-func (f *Frontend) recallFor(s *format.Structure, now time.Time) {
+func (l *leases) recallFor(s *format.Structure, now time.Time) {
 	r := new(RecallMsg)
 	r.Path, _ = recallsAt(s)
-	for _, o := range f.tip.BlockingHolds(s) {
+	for _, o := range l.tip.BlockingHolds(s) {
 		r.Leases = append(r.Leases, o.HoldID)
 	}
-	f.recall(r, now)
+	l.recall(r, now)
 }
 
 // tellLockHolders tells this node's clients of their locks that have refused a take. They may be keeping those for nobody.
-func (f *Frontend) tellLockHolders(s *format.Structure) {
+func (l *leases) tellLockHolders(s *format.Structure) {
 	if s.Renewal == nil || s.Renewal.Acquire == nil || !s.Renewal.Acquire.Kind.IsLock() {
 		return
 	}
-	for _, o := range f.tip.BlockingHolds(s) {
-		for _, holder := range f.sessions[o.Device] {
+	for _, o := range l.tip.BlockingHolds(s) {
+		for _, holder := range l.sessions[o.Device] {
 			holder.recall(o.HoldID)
 		}
 	}
 }
 
-// recheckHolds looks again at the saves that are kept back, and forgets old recalls.
-func (f *Frontend) recheckHolds(now time.Time) {
-	f.aged = f.heads.Aged(nodeTerm, now)
-	f.askToConfirmTime(now)
-	for _, s := range slices.Collect(maps.Keys(f.blocked)) {
-		delete(f.blocked, s)
+// recheck looks again at the saves that are kept back, and forgets old recalls.
+func (l *leases) recheck(now time.Time) {
+	l.aged = l.heads.Aged(nodeTerm, now)
+	l.askToConfirmTime(now)
+	for _, s := range slices.Collect(maps.Keys(l.blocked)) {
+		delete(l.blocked, s)
 		s.release()
 	}
-	if now.Sub(f.swept) < recallLife {
+	if now.Sub(l.swept) < recallLife {
 		return
 	}
-	f.swept = now
-	maps.DeleteFunc(f.checking, func(_ Checking, heard time.Time) bool { return now.Sub(heard) > format.LeaseTerm })
-	for id, times := range f.recalled {
+	l.swept = now
+	maps.DeleteFunc(l.checking, func(_ Checking, heard time.Time) bool { return now.Sub(heard) > format.LeaseTerm })
+	for id, times := range l.recalled {
 		if now.Sub(times.last) > recallLife {
-			delete(f.recalled, id)
+			delete(l.recalled, id)
 		}
 	}
 }
@@ -179,21 +184,21 @@ func (f *Frontend) recheckHolds(now time.Time) {
 // askToConfirmTime has a few clients that have seen a forced break's epoch send a seal.
 // On a quiet cluster nothing else would raise Ripe, and each newcomer would wait a term.
 // A client may be busy when it is asked, or too early, so they are asked again, ever more seldom.
-func (f *Frontend) askToConfirmTime(now time.Time) {
-	forced := f.tip.Header.UnconfirmedAged
-	if forced != f.askedFor {
-		f.askedFor = forced
-		f.askPause = askTimeAgain
+func (l *leases) askToConfirmTime(now time.Time) {
+	forced := l.tip.Header.UnconfirmedAged
+	if forced != l.askedFor {
+		l.askedFor = forced
+		l.askPause = askTimeAgain
 	}
-	if forced == 0 || now.Sub(f.askedAt) < f.askPause {
+	if forced == 0 || now.Sub(l.askedAt) < l.askPause {
 		return
 	}
-	f.askedAt = now
-	f.askPause += f.askPause / 4
+	l.askedAt = now
+	l.askPause += l.askPause / 4
 	asked := map[format.UserID]bool{}
-	for _, sessions := range f.sessions {
+	for _, sessions := range l.sessions {
 		s := sessions[0]
-		_, counts := voucherOf(f.tip.State.Policy, s.device)
+		_, counts := voucherOf(l.tip.State.Policy, s.device)
 		if counts && !asked[s.user] && s.owed.standing().newestSize >= forced {
 			asked[s.user] = true
 			s.hasRecalls.Store(true) // even an empty recall asks for the time
@@ -206,89 +211,88 @@ func (f *Frontend) askToConfirmTime(now time.Time) {
 }
 
 // mayRelease reports whether a save can go to the log now. It also declines renewals.
-func (s *session) mayRelease(v *save) bool {
-	f, structure := s.frontend, &v.entry.Structure
-	v.entry.UnagedFrom = f.aged + 1
-	if f.tip.Header.Holders == 0 && structure.Renewal == nil {
+func (l *leases) mayRelease(v *save) bool {
+	s, structure := v.session, &v.entry.Structure
+	v.entry.UnagedFrom = l.aged + 1
+	if l.tip.Header.Holders == 0 && structure.Renewal == nil {
 		return true
 	}
 	now := time.Now()
 	defer s.chargeSearch(now)
-	if structure.Renewal != nil && s.declines(v, now) {
+	if structure.Renewal != nil && l.declines(v, now) {
 		v.entry.Void = true
 	}
-	if v.entry.Void || !s.mustWaitForHolders(structure, now) {
+	if v.entry.Void || !l.mustWaitForHolders(s, structure, now) {
 		return true
 	}
 	v.waitedForHolders = true
-	f.blocked[s] = struct{}{}
+	l.blocked[s] = struct{}{}
 	return false
 }
 
 // declines reports whether a renewal would renew a lease that has been recalled, or asks
 // for one that is likely to be, or for a lock whose holder is only held up.
-func (s *session) declines(v *save, now time.Time) bool {
-	structure := &v.entry.Structure
+func (l *leases) declines(v *save, now time.Time) bool {
+	s, structure := v.session, &v.entry.Structure
 	declined := false
 	for _, serial := range structure.Renewal.Keep {
 		id := format.HoldID{Device: s.device, Incarnation: structure.Incarnation, Serial: serial}
-		_, recalled := s.frontend.recalled[id]
+		_, recalled := l.recalled[id]
 		if recalled && !slices.Contains(structure.Renewal.Lapsing, serial) {
 			s.recall(id) // it may have been between nodes the first time
 			declined = true
 		}
 	}
 	take := structure.Renewal.Acquire
-	if take != nil && take.Kind == format.SharedLease && s.meetsOthers(structure) {
+	if take != nil && take.Kind == format.SharedLease && l.meetsOthers(structure) {
 		return true // A reader can do without. Breaking an exclusive lease would cost its deferred work.
 	}
 	if take != nil && take.Kind.IsLock() {
-		return declined || s.breaksHeldUpLock(structure, now)
+		return declined || l.breaksHeldUpLock(structure, now)
 	}
 	if take == nil || v.waitedForHolders { // its own recall must not count against it
 		return declined
 	}
 	if take.Cutoff != 0 {
-		return declined || s.frontend.heldUp.byOthers(take.Path, s.device, now)
+		return declined || l.heldUp.byOthers(take.Path, s.device, now)
 	}
-	return declined || s.frontend.writes.byOthers(take.Path, s.device, now)
+	return declined || l.writes.byOthers(take.Path, s.device, now)
 }
 
 // meetsOthers reports whether another device's hold is in a structure's way.
-func (s *session) meetsOthers(structure *format.Structure) bool {
-	isOthers := func(o state.BlockingHold) bool { return o.Device != s.device }
-	return slices.ContainsFunc(s.frontend.tip.BlockingHolds(structure), isOthers)
+func (l *leases) meetsOthers(structure *format.Structure) bool {
+	isOthers := func(o state.BlockingHold) bool { return o.Device != structure.Device }
+	return slices.ContainsFunc(l.tip.BlockingHolds(structure), isOthers)
 }
 
 // mustWaitForHolders recalls the leases in a structure's way, and reports whether to wait.
-func (s *session) mustWaitForHolders(structure *format.Structure, now time.Time) bool {
-	f := s.frontend
+func (l *leases) mustWaitForHolders(s *session, structure *format.Structure, now time.Time) bool {
 	path, recalling := recallsAt(structure)
-	claimed := max(f.tip.Header.QuorumAged, structure.AgedSize())
+	claimed := max(l.tip.Header.QuorumAged, structure.AgedSize())
 	early, hopeful := false, false
 	var due []format.HoldID
-	for _, o := range f.tip.BlockingHolds(structure) {
-		if o.Renewed <= min(claimed, f.aged) {
+	for _, o := range l.tip.BlockingHolds(structure) {
+		if o.Renewed <= min(claimed, l.aged) {
 			continue // it will be broken
 		}
 		early = early || o.Renewed <= claimed // it would be left out, or void, if it went now
 		if !recalling {
 			continue
 		}
-		times, known := f.recalled[o.HoldID]
+		times, known := l.recalled[o.HoldID]
 		switch {
 		case known && now.Sub(times.last) <= recallAgain:
 		case o.Via != nil:
-			f.recallEverywhere(&RecallMsg{[]format.HoldID{o.HoldID}, slices.Clone(o.Via)}, now)
+			l.recallEverywhere(&RecallMsg{[]format.HoldID{o.HoldID}, slices.Clone(o.Via)}, now)
 		default:
 			due = append(due, o.HoldID)
 		}
 		hopeful = hopeful || !known || now.Sub(times.first) < recallTimeout
 	}
 	if len(due) > 0 {
-		f.recallEverywhere(&RecallMsg{due, path}, now)
+		l.recallEverywhere(&RecallMsg{due, path}, now)
 	}
-	return early || hopeful && !s.awaitsRelease()
+	return early || hopeful && !l.awaitsRelease(s.saves)
 }
 
 // recallsAt reports whether a structure recalls the leases in its way, and gives a
@@ -305,13 +309,13 @@ func recallsAt(s *format.Structure) (format.Path, bool) {
 	return nil, false
 }
 
-// awaitsRelease reports whether the session has a renewal in its queue that releases
+// awaitsRelease reports whether a session has a renewal in its queue that releases
 // a recalled lease. Two holders that each write under the other's lease would
 // otherwise wait for each other.
-func (s *session) awaitsRelease() bool {
+func (l *leases) awaitsRelease(queue []*save) bool {
 	behind := false
-	for _, v := range s.saves {
-		if behind && s.releasesRecalled(&v.entry.Structure) {
+	for _, v := range queue {
+		if behind && l.releasesRecalled(&v.entry.Structure) {
 			return true
 		}
 		behind = behind || !v.released && v.appliedAt == 0
@@ -319,12 +323,12 @@ func (s *session) awaitsRelease() bool {
 	return false
 }
 
-func (s *session) releasesRecalled(structure *format.Structure) bool {
+func (l *leases) releasesRecalled(structure *format.Structure) bool {
 	if structure.Renewal == nil {
 		return false
 	}
-	return slices.ContainsFunc(s.frontend.tip.Releases(structure), func(id format.HoldID) bool {
-		_, recalled := s.frontend.recalled[id]
+	return slices.ContainsFunc(l.tip.Releases(structure), func(id format.HoldID) bool {
+		_, recalled := l.recalled[id]
 		return recalled
 	})
 }

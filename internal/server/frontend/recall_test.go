@@ -22,11 +22,13 @@ func TestNoLeaseIsGrantedAtAnyNameOfAFileWhoseSaveWaits(t *testing.T) {
 
 	now := time.Now()
 	waiting := format.Counted{Structure: fx.Update(team.Policy, fx.Write("f", 2)), Result: format.Result{Status: format.Leased}}
-	f.noteHolds(&epoch.Epoch{Header: f.tip.Header, Counted: []format.Counted{waiting}}, now)
-	if !f.writes.byOthers(fx.Path("linked"), reader, now) {
+	e := *f.tip
+	e.Counted = []format.Counted{waiting}
+	f.leases.noteEpoch(&e, now)
+	if !f.leases.writes.byOthers(fx.Path("linked"), reader, now) {
 		t.Error("a lease would be granted on the directory of the second name")
 	}
-	if f.writes.byOthers(fx.Path("other"), reader, now) {
+	if f.leases.writes.byOthers(fx.Path("other"), reader, now) {
 		t.Error("a lease would be declined where the file has no name")
 	}
 }
@@ -38,11 +40,11 @@ func TestUsersAreAskedAgainUntilABreakIsConfirmed(t *testing.T) {
 	f := bareFront()
 	f.tip = &epoch.Epoch{State: server.History.Tip().State}
 	s := &session{frontend: f, owed: owed{cursor: reply.Cursor{Size: 1, NewestSize: 1}}}
-	f.sessions = map[format.DeviceID][]*session{0: {s}}
+	f.leases.tip, f.leases.sessions = f.tip, map[format.DeviceID][]*session{0: {s}}
 	now := time.Now()
 	asksWithin := func(d time.Duration) (asks int) {
 		for end := now.Add(d); now.Before(end); now = now.Add(tickEvery) {
-			f.askToConfirmTime(now)
+			f.leases.askToConfirmTime(now)
 			if s.hasRecalls.Swap(false) {
 				asks++
 			}

@@ -60,7 +60,7 @@ func (s *session) admit(v *save, isIdle bool) bool {
 		s.throttled = true
 		return false
 	}
-	if !s.mayRelease(v) {
+	if !s.frontend.leases.mayRelease(v) {
 		shares.Refund(&v.deposit)
 		return false
 	}

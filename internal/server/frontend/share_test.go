@@ -160,10 +160,10 @@ func TestASaveThatWasLeftOutIsLookedAtAgainWhileThereAreHolds(t *testing.T) {
 		t.Error("the save was not handed back to its session")
 	}
 	f.tip.Header.Holders = 0
-	f.aged = 7
+	f.leases.aged = 7
 	s.saves = []*save{v}
 	s.release()
-	if len(f.sequencer.saves) != 1 || v.entry.UnagedFrom != f.aged+1 || v.entry.Void {
+	if len(f.sequencer.saves) != 1 || v.entry.UnagedFrom != f.leases.aged+1 || v.entry.Void {
 		t.Errorf("the save was not proposed again with the node's new word on the time: %+v", v.entry)
 	}
 }

@@ -30,15 +30,15 @@ type slotUse struct {
 func (u *slotUse) isIdle(now time.Time) bool { return now.Sub(u.at) >= slotIdle }
 
 // slotUse takes a slot that was last used before the node started for one that was used just then.
-func (f *Frontend) slotUse(slot format.DeviceID) *slotUse {
+func (j *jobTable) slotUse(slot format.DeviceID) *slotUse {
 	i := int(slot - format.FirstJob)
-	if short := i + 1 - len(f.jobs.slots); short > 0 {
-		f.jobs.slots = append(f.jobs.slots, make([]slotUse, short)...)
+	if short := i + 1 - len(j.slots); short > 0 {
+		j.slots = append(j.slots, make([]slotUse, short)...)
 	}
-	use := &f.jobs.slots[i]
+	use := &j.slots[i]
 	if use.at.IsZero() {
-		if tenant := f.tip.Tenant(slot); tenant != (format.Hash{}) {
-			*use = slotUse{tenant, f.jobs.startedAt}
+		if tenant := j.tip.Tenant(slot); tenant != (format.Hash{}) {
+			*use = slotUse{tenant, j.startedAt}
 		}
 	}
 	return use
@@ -73,9 +73,9 @@ func (f *Frontend) offerSlot(to *format.Job) *wire.Offer {
 	for pass, step := range []int{len(f.tip.State.Policy.Nodes), 1, 1} {
 		for i := 1 + int(f.Self)%step; i < format.MaxJobs; i += step {
 			slot := format.FirstJob + format.DeviceID(i)
-			isFree := (pass == 2 || len(f.sessions[slot]) == 0) && f.slotUse(slot).isIdle(now)
+			isFree := (pass == 2 || len(f.sessions[slot]) == 0) && f.jobs.slotUse(slot).isIdle(now)
 			if isFree && f.tip.Counter(slot) <= math.MaxInt32 {
-				*f.slotUse(slot) = slotUse{to.Hash(), now}
+				*f.jobs.slotUse(slot) = slotUse{to.Hash(), now}
 				return &wire.Offer{Slot: slot, Counter: f.tip.Counter(slot), Last: f.tip.Device(slot).Last}
 			}
 		}
@@ -88,7 +88,7 @@ func (s *session) intrudes(now time.Time) bool {
 	if s.job == nil {
 		return false
 	}
-	use := s.frontend.slotUse(s.device)
+	use := s.frontend.jobs.slotUse(s.device)
 	return !use.isIdle(now) && use.job != s.job.Hash()
 }
 

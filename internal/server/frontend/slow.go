@@ -132,7 +132,7 @@ func (f *Frontend) checkHealth(status LogStatus, now time.Time) {
 func (f *Frontend) endLatencyWindow(now time.Time) int {
 	h := &f.health
 	h.windowBegan = now
-	own := LatencyMsg{f.Self, h.stalls.takeMicros(), h.items.takeMicros(), h.strikes == slowStrikes, f.ownDate()}
+	own := LatencyMsg{f.Self, h.stalls.takeMicros(), h.items.takeMicros(), h.strikes == slowStrikes, f.jobs.ownDate()}
 	f.Broadcast(PeerMsg{Latency: &own, Urgent: func(format.NodeID) bool { return false }})
 	var stalls, items []uint32
 	latelySlow := 0
