@@ -6,18 +6,21 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// A read waits for one epoch, and a save for two. But every device at work is sent a summary of every epoch, and five nodes exchange
-// 30 messages for it. So a crowd gets fewer epochs, and fewer still while it is short of CPU, which shows in how long its vouches take.
-// journal/the-pace-of-epochs.md has the numbers.
+// Every operation waits for an epoch. But every device at work is sent a summary of every epoch, and five nodes exchange 30 messages for it.
+// So a crowd gets fewer epochs, the more so the less time the nodes have to spare. It gets fewer still while it is short of CPU,
+// which shows in how long its vouches take. journal/the-pace-of-epochs.md and journal/a-cheap-exchange.md have the numbers.
 const (
 	pacePerDevice = 2500 * time.Nanosecond
+	// However large the crowd, its pace is no more than lightPace and pacePerTicket for each ticket a second, or than maxCrowdPace.
+	lightPace     = time.Millisecond
+	pacePerTicket = 25 * time.Nanosecond
 	maxCrowdPace  = 2 * time.Millisecond
 	// Devices that work seldom miss many epochs in between. Then the pace keeps
 	// a reply to about summariesPerTicket of them, as far as maxSparsePace allows.
 	summariesPerTicket = 56
 	maxSparsePace      = 4 * time.Millisecond
 	// An epoch may wait for this part of the time by which vouches are slower than they have been.
-	vouchDelayParts = 2
+	vouchDelayParts = 6
 	maxPace         = 12 * time.Millisecond
 )
 
@@ -29,7 +32,8 @@ func (p *panel) adjustPace(now time.Time) {
 	p.atWork.add(nil, now)
 	var wanted time.Duration
 	if devices := max(p.atWork.last, len(p.atWork.devices)); devices >= crowdSessions {
-		forCrowd := min(time.Duration(devices)*pacePerDevice, maxCrowdPace)
+		forLoad := lightPace + time.Duration(max(p.atWork.lastTickets, p.atWork.tickets))*pacePerTicket
+		forCrowd := min(time.Duration(devices)*pacePerDevice, forLoad, maxCrowdPace)
 		forBytes := min(p.atWork.timeBetweenTickets()/summariesPerTicket, maxSparsePace, time.Duration(devices)*pacePerDevice)
 		wanted = max(forCrowd, forBytes, min(p.delay.excess(now)/vouchDelayParts, maxPace))
 	}

@@ -77,3 +77,21 @@ func TestDevicesThatWorkSeldomGetFewerEpochs(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdThatLeavesTimeToSpareGetsMoreEpochs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		c.vouchers.delay = vouchDelay{}
+		paceAt := func(ticketsPerSecond time.Duration) time.Duration {
+			for d := range format.DeviceID(3 * ticketsPerSecond) {
+				time.Sleep(time.Second / ticketsPerSecond)
+				c.vouchers.atWork.add([]format.DeviceID{d % 1000}, time.Now())
+				c.vouchers.sample(time.Now())
+			}
+			return c.Pace().Round(100 * time.Microsecond)
+		}
+		if light, heavy := paceAt(12_500), paceAt(50_000); light > 1500*time.Microsecond || heavy != maxCrowdPace {
+			t.Errorf("the pace is %v at a light load, and %v at a heavy one", light, heavy)
+		}
+	})
+}

@@ -22,7 +22,7 @@ const (
 	// Every device at work is sent a summary of every epoch, and hashes it. So a node at which crowdSessions
 	// have worked in the last second leaves crowdGap between its items, however soon they are committed.
 	crowdSessions = 32
-	crowdGap      = time.Millisecond
+	crowdGap      = 650 * time.Microsecond
 	// A node has no more items, and bytes of them, in the log's hands.
 	maxInflight      = 16
 	maxInflightBytes = 3 * itemBytes
