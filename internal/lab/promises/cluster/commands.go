@@ -85,7 +85,7 @@ func (r result) outcome(kind Kind) Outcome {
 
 func (s *session) command(args ...string) result {
 	limit := patience
-	if s.job.Role == CommandWitness {
+	if s.job.Role == CommandWitness || s.job.Role == FolderWitness {
 		limit = hostilePatience
 	}
 	return execute("", s.job.Program, append([]string{"--home", s.Home, "--timeout", limit.String()}, args...)...)

@@ -59,6 +59,7 @@ var scenarios = map[string]scenario{
 	"damage-pages":     (*conductor).damagePages,
 	"damage":           (*conductor).damageDisk,
 	"put-trees":        (*conductor).publishTrees,
+	"sync-folders":     (*conductor).syncFolders,
 	"restore":          (*conductor).restoreCarefully,
 	"trick":            (*conductor).trickColleague,
 	"take-over":        (*conductor).takeOverLock,

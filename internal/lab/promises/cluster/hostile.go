@@ -46,6 +46,8 @@ func (t *thread) witness() {
 		b, size := witnessBoard(t.Name), pick(t.rng, []int{trailerSize, 500, 500, 2 * maxCarried})
 		if path := pick(t.rng, b.paths); byCommand {
 			t.put(Op{Board: b.name}, path, size)
+		} else if t.job.Role == FolderWitness {
+			t.saveInFolder(Op{Board: b.name}, path, size)
 		} else {
 			t.save(Op{Board: b.name, Changes: []Change{{Action: Write, Path: path, Size: size}}})
 		}
@@ -53,6 +55,8 @@ func (t *thread) witness() {
 	}
 	b := witnessBoard(pick(t.rng, authors))
 	switch {
+	case t.job.Role == FolderWitness:
+		t.readInFolder(b)
 	case byCommand:
 		t.cat(Op{Board: b.name}, pick(t.rng, b.paths))
 	case t.rng.IntN(10) == 0:
@@ -62,7 +66,7 @@ func (t *thread) witness() {
 	}
 }
 
-// recordHostile tries each attack on long-running clients and on commands, until the time is up.
+// recordHostile tries each attack on long-running clients, on commands and on synced folders, until the time is up.
 func recordHostile(o options, dir string, length time.Duration) {
 	names := attacks
 	if o.profile.scenarios != nil {
@@ -78,7 +82,7 @@ func recordHostile(o options, dir string, length time.Duration) {
 	end := time.Now().Add(length)
 	for i := 0; time.Now().Before(end); i++ {
 		check(interrupted.Err())
-		attack, role := names[i/2%len(names)], []Role{Witness, CommandWitness}[i%2]
+		attack, role := names[i/3%len(names)], []Role{Witness, CommandWitness, FolderWitness}[i%3]
 		victims := pick(rng, [][]string{{"bob"}, {"bob"}, {"carol"}, {"bob", "carol"}})
 		if slices.Contains(attacksOnAuthors, attack) {
 			victims = []string{"carol"}

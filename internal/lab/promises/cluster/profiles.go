@@ -72,6 +72,7 @@ var profiles = map[string]profile{
 	"parcel-zones": {nodes: 18, zones: 3, scenarios: []string{"kill-zone", "cut-zone", "destroy-zone", "kill-all"},
 		pace: 1, treeCache: 16 << 10, warmHistory: time.Second},
 	"commands": {nodes: 3, scenarios: []string{"put-trees", "restore", "revoke"}, harass: true, pace: 1},
+	"folders":  {nodes: 3, scenarios: []string{"sync-folders"}, harass: true, pace: 0.3},
 	"jobs":     {nodes: 3, scenarios: slices.Concat(everyday, []string{"rekey", "revoke-token"}), harass: true, pace: 1, builders: true},
 	"malice":   {nodes: 3, scenarios: []string{"trick"}, pace: 1},
 	"holders":  {nodes: 3, scenarios: []string{"take-over", "late-save", "late-save"}, pace: 1},

@@ -38,6 +38,7 @@ const (
 	ruleDeviceProgress = "device-progress"
 	ruleFullDisks      = "full-disks"
 	ruleTrees          = "trees"
+	ruleFolders        = "folders"
 	ruleRevoked        = "revoked"
 	ruleMalice         = "malice"
 

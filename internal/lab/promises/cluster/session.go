@@ -23,6 +23,8 @@ const (
 
 // A session makes one device's calls, and records them.
 type session struct {
+	hasAlarm bool // as a sync has said
+
 	Device
 	job      *Job
 	record   *recorder

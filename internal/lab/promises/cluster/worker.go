@@ -28,9 +28,10 @@ const (
 	Flood    Role = "flood"    // the largest updates, as fast as they go
 	Surge    Role = "surge"    // small saves that keep coming, however slow the answers
 	Builder  Role = "builder"  // one job after another, under a token
-	// These two meet hostile servers.
+	// These meet hostile servers.
 	Witness        Role = "witness"
 	CommandWitness Role = "command-witness"
+	FolderWitness  Role = "folder-witness"
 )
 
 // A Job tells a worker, which is a process of its own, what to do.
@@ -80,7 +81,7 @@ func runWorker(encoded string) {
 }
 
 func (s *session) run(number uint64) {
-	usesCommands := s.job.Role == Commands || s.job.Role == CommandWitness
+	usesCommands := s.job.Role == Commands || s.job.Role == CommandWitness || s.job.Role == FolderWitness
 	if !usesCommands && s.open() != OK {
 		return
 	}

@@ -32,7 +32,7 @@ func (s *session) tasks() []task {
 		return []task{{(*thread).surge, 10 * ms}}
 	case Flood:
 		return []task{{(*thread).flood, 0}, {(*thread).flood, 0}, {(*thread).flood, 0}, {(*thread).flood, 0}}
-	case Witness, CommandWitness:
+	case Witness, CommandWitness, FolderWitness:
 		return []task{{(*thread).witness, 10 * ms}}
 	}
 	return []task{
