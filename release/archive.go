@@ -2,6 +2,7 @@ package main
 
 import (
 	"archive/tar"
+	"archive/zip"
 	"bytes"
 	"cmp"
 	"compress/gzip"
@@ -42,7 +43,7 @@ func (r *release) find(patterns ...string) (names []string) {
 	return names
 }
 
-// writeArchive writes the program and its documents as a tar file.
+// writeArchive writes the program and its documents as a tar file, or for Windows as a zip file.
 func (r *release) writeArchive(t target, binary string) error {
 	program, err := os.ReadFile(binary)
 	if err != nil {
@@ -56,11 +57,32 @@ func (r *release) writeArchive(t target, binary string) error {
 		}
 		members = append(members, member{name: d.name, mode: 0o644, data: data})
 	}
-	archive, err := r.tarGzip(members)
+	pack, suffix := r.tarGzip, ".tar.gz"
+	if t.system == "windows" {
+		pack, suffix = r.zip, ".zip"
+		members[0].name += ".exe"
+	}
+	archive, err := pack(members)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(r.path(t, ".tar.gz"), archive, 0o644)
+	return os.WriteFile(r.path(t, suffix), archive, 0o644)
+}
+
+func (r *release) zip(members []member) ([]byte, error) {
+	var archive bytes.Buffer
+	w := zip.NewWriter(&archive)
+	for _, m := range members {
+		file, err := w.CreateHeader(&zip.FileHeader{Name: m.name, Method: zip.Deflate, Modified: r.date})
+		if err != nil {
+			return nil, err
+		}
+		if _, err := file.Write(m.data); err != nil {
+			return nil, err
+		}
+	}
+	err := w.Close()
+	return archive.Bytes(), err
 }
 
 func (r *release) tarGzip(members []member) ([]byte, error) {

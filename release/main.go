@@ -23,7 +23,7 @@ import (
 // A target is a system and a kind of processor, in Go's names.
 type target struct{ system, arch string }
 
-const allTargets = "linux/amd64,linux/arm64"
+const allTargets = "linux/amd64,linux/arm64,darwin/amd64,darwin/arm64,windows/amd64,windows/arm64"
 
 // A release is one run of this program.
 type release struct {
