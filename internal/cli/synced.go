@@ -114,7 +114,7 @@ func (s *syncCommand) once(ctx context.Context, c *client.Client, o transfer.Obs
 	}
 	err = synced.Run(ctx, c, s.dir, s.path, options)
 	if errors.Is(err, synced.ErrMissing) {
-		err = advisedError{err, []string{"Mount its disk or move it back, and sync again. To start over, which deletes nothing, give --anew."}}
+		err = advisedError{err, []string{"Mount its disk, move it back or finish restoring it, and sync again. To start over, which deletes nothing, give --anew."}}
 	}
 	slices.SortStableFunc(changes, func(x, y synced.Change) int { return strings.Compare(x.Path, y.Path) })
 	return changes, err

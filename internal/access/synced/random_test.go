@@ -2,6 +2,7 @@ package synced
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -22,11 +23,13 @@ func (m *machine) syncUntilKilled(n int32) {
 	ctx, kill := context.WithCancel(m.t.Context())
 	defer kill()
 	left := m.dir + ".killed"
+	memos := m.Home + "/synced"
 	var points atomic.Int32
 	m.reached = func(point string) {
 		if point != "sweep" && points.Add(1) == n { // Sweeps run side by side, so no copy is of one moment.
 			kill()
 			exec.Command("cp", "-a", m.dir, left).Run() // It misses what was still being fetched.
+			exec.Command("cp", "-a", memos, memos+".killed").Run()
 		}
 	}
 	_, err := m.try(ctx)
@@ -34,8 +37,10 @@ func (m *machine) syncUntilKilled(n int32) {
 		must(m.t, err)
 		return
 	}
-	must(m.t, os.RemoveAll(m.dir))
-	must(m.t, os.Rename(left, m.dir))
+	must(m.t, os.Rename(m.path(lockFile), left+"/"+lockFile)) // or it would be known for a copy
+	for _, dir := range []string{m.dir, memos} {
+		must(m.t, errors.Join(os.RemoveAll(dir), os.Rename(dir+".killed", dir)))
+	}
 }
 
 // A history knows the texts that no user has overwritten or removed.

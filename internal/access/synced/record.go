@@ -30,7 +30,10 @@ type record struct {
 
 	isNew      bool
 	path       string // of the saved directory
+	id         uint64 // likewise
 	generation uint32
+	origin     origin
+	memos      memos
 	top        *plan.Entry
 	swaps      map[string]*swap // by slot, for as long as they may have files in the corner
 
@@ -60,7 +63,7 @@ func (r *run) readRecord() error {
 	if err != nil {
 		return err
 	}
-	r.record = &record{root: r.root, box: box, isNew: true, swaps: map[string]*swap{}, touched: map[string]bool{}}
+	r.record = &record{root: r.root, box: box, memos: r.memos(), isNew: true, swaps: map[string]*swap{}, touched: map[string]bool{}}
 	var data []byte
 	if r.root != nil {
 		if data, err = r.root.ReadFile(recordFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -80,6 +83,7 @@ func (r *run) readRecord() error {
 	r.record.decode(first)
 	r.record.isDirty = len(rest) > 0
 	for notes, rest := r.record.unseal(rest); notes != nil; notes, rest = r.record.unseal(rest) {
+		r.record.origin.writes = notes.number()
 		if err := r.replay(notes); err != nil {
 			return err
 		}
@@ -106,7 +110,8 @@ func (r *record) seal(plain []byte) []byte {
 }
 
 func (r *record) decode(d *decoder) {
-	r.isNew, r.path, r.generation = false, d.text(), uint32(d.number())
+	r.isNew, r.path, r.id, r.generation = false, d.text(), d.number(), uint32(d.number())
+	r.origin = origin{name: d.text(), writes: d.number(), lock: d.text(), lockTime: int64(d.number())}
 	for range d.number() {
 		s := d.swap()
 		r.swaps[s.slot] = s
@@ -226,7 +231,10 @@ func (r *record) appendNotes() (isWritten bool, err error) {
 		r.file, err = r.root.OpenFile(recordFile, os.O_WRONLY|os.O_APPEND, 0)
 	}
 	if err == nil {
-		_, err = r.file.Write(r.seal(notes))
+		err = r.countWrite(func() error {
+			_, err := r.file.Write(r.seal(append(binary.AppendUvarint(nil, r.origin.writes+1), notes...)))
+			return err
+		})
 	}
 	if err != nil {
 		r.mu.Lock()
@@ -237,6 +245,18 @@ func (r *record) appendNotes() (isWritten bool, err error) {
 	return true, r.explain(r.file.Sync())
 }
 
+// countWrite tells the home first, so that it never knows of fewer writes than the file has had.
+func (r *record) countWrite(write func() error) error {
+	err := r.memos.setWrites(r.origin.name, r.origin.writes+1)
+	if err == nil {
+		err = write()
+	}
+	if err == nil {
+		r.origin.writes++
+	}
+	return err
+}
+
 func (r *record) explain(err error) error {
 	if err == nil {
 		return nil
@@ -244,7 +264,7 @@ func (r *record) explain(err error) error {
 	if failed, ok := err.(*fs.PathError); ok {
 		err = failed.Err
 	}
-	return fmt.Errorf("cannot write the record in %s: %w", path.Join(r.root.Name(), Corner), err)
+	return fmt.Errorf("cannot write the record in %s, or its count in the home: %w", path.Join(r.root.Name(), Corner), err)
 }
 
 func (r *record) syncDirs(dirs map[string]bool) error {
@@ -274,7 +294,12 @@ func (r *record) save() error {
 	var whole encoder
 	whole.number(recordFormat)
 	whole.text(r.path)
+	whole.number(r.id)
 	whole.number(uint64(r.generation))
+	whole.text(r.origin.name)
+	whole.number(r.origin.writes + 1)
+	whole.text(r.origin.lock)
+	whole.number(uint64(r.origin.lockTime))
 	whole.number(uint64(len(r.swaps)))
 	for _, s := range r.swaps {
 		whole.swap(s)
@@ -283,7 +308,7 @@ func (r *record) save() error {
 	r.close()
 	err := r.syncDirs(r.touched)
 	if err == nil {
-		err = r.replaceFile(r.seal(whole))
+		err = r.countWrite(func() error { return r.replaceFile(r.seal(whole)) })
 	}
 	if err == nil {
 		r.isNew, r.isDirty, r.notes, r.touched = false, false, nil, map[string]bool{}

@@ -7,13 +7,12 @@
 //   - No local file is overwritten or deleted in place. It is moved into the folder's own corner, and deleted
 //     there only once it has been read and found to be the agreed version (aside.go).
 //   - What a step is about to do is in the record before it is done, so the next run can tell how it ended (record.go).
-//   - The record lives in the folder. A folder that is missing, or restored from a backup, so never looks like a set of edits.
+//   - The record lives in the folder. A folder that is missing, or restored from a backup, so never looks like a set of edits (origin.go).
 package synced
 
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,7 +27,6 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/access/transfer"
-	"forkguard.dev/forkguard/internal/sys/durable"
 	"forkguard.dev/forkguard/internal/sys/filelock"
 )
 
@@ -174,7 +172,7 @@ func (r *run) open(ctx context.Context) (release func(), err error) {
 		if err := r.openRoot(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if !r.hasRecord() && !r.Anew && r.isRemembered() {
+		if !r.hasRecord() && !r.Anew && r.memos().has(r.dir) {
 			return fmt.Errorf("%s has been synced before, and is now missing or lacks its %s: %w", r.dir, Corner, ErrMissing)
 		}
 		if !r.hasRecord() && !r.DryRun {
@@ -269,26 +267,6 @@ func (r *run) awaitTurn(ctx context.Context) (*os.File, error) {
 	}
 }
 
-// memo returns the file by which the home remembers that this folder has been synced.
-func (r *run) memo() string {
-	return filepath.Join(r.Home, "synced", fmt.Sprintf("%x", sha256.Sum256([]byte(filepath.Clean(r.dir)))))
-}
-
-func (r *run) isRemembered() bool {
-	_, err := os.Stat(r.memo())
-	return r.Home != "" && err == nil
-}
-
-func (r *run) remember() error {
-	if r.Home == "" || r.isRemembered() {
-		return nil
-	}
-	if err := os.MkdirAll(filepath.Dir(r.memo()), 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(r.memo(), []byte(r.dir+"\n"))
-}
-
 // begin reads the record, scans the folder and asks for the top, all at once. It then readies both sides.
 func (r *run) begin(ctx context.Context) (local *scanned, err error) {
 	var reading sync.WaitGroup
@@ -301,12 +279,10 @@ func (r *run) begin(ctx context.Context) (local *scanned, err error) {
 	if err != nil && !isAbsent || unread != nil {
 		return nil, cmp.Or(unread, err)
 	}
-	if err := r.adoptRecord(); err != nil {
+	if err := r.adoptRecord(local); err != nil {
 		return nil, err
 	}
 	switch {
-	case isAbsent && len(r.record.top.Children) > 0:
-		return nil, fmt.Errorf("%s has been moved or removed: %w", r.top, ErrMissing)
 	case isAbsent && r.root == nil:
 		return nil, fmt.Errorf("neither %s nor %s exists", r.dir, r.top)
 	case r.DryRun:
@@ -316,35 +292,21 @@ func (r *run) begin(ctx context.Context) (local *scanned, err error) {
 			return nil, err
 		}
 	}
+	if id := r.saved.tree.Top().ID; id != r.record.id {
+		r.record.id, r.record.isDirty = id, true
+	}
 	hasRescued := false
 	err = r.onDisk(func() error {
 		if err := r.record.save(); err != nil {
 			return err
 		}
 		hasRescued = r.sweep()
-		return r.remember()
+		return r.memos().add(r.dir)
 	})
 	if hasRescued {
 		local = r.scan()
 	}
 	return local, err
-}
-
-// adoptRecord forgets an agreement that says nothing about these two sides as they are now.
-func (r *run) adoptRecord() error {
-	generation := r.client.Status().Generation
-	switch known := r.record; {
-	case known.isNew, r.Anew:
-	case known.path != r.top:
-		return fmt.Errorf("%s is synced with %s; to sync it with %s from now on, give --anew", r.dir, known.path, r.top)
-	case known.generation != generation:
-		// What the servers have lost would look like a colleague's edits and removals.
-		r.Say("the file system has gone back to an earlier state since the last sync, so nothing is deleted, and both versions are kept of each file that differs")
-	default:
-		return nil
-	}
-	r.record.restart(r.top, generation)
-	return nil
 }
 
 func (r *run) makeTop(ctx context.Context) error {

@@ -307,6 +307,9 @@ func TestAMissingSideIsNoDeletion(t *testing.T) {
 		_, err := bob.client.Apply(t.Context(), client.Rename("/team", "/moved"))
 		must(t, err)
 		refuses(alice)
+		_, err = bob.client.Apply(t.Context(), client.Mkdir("/team", client.Attr{}))
+		must(t, err)
+		refuses(alice)
 		alice.holds("a=a", "b=b")
 	})
 }
@@ -331,6 +334,28 @@ func TestAFolderFromABackupCatchesUp(t *testing.T) {
 		alice.sync()
 		alice.dir = backup
 		alice.syncs("local create c", "local delete b", "local replace a")
+	})
+}
+
+func TestABackupFromDuringASyncOverwritesNothing(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		alice, bob := twoInStep(t, "f", "late")
+		alice.write("f", "hers")
+		alice.sync()
+		bob.sync()
+		backup := t.TempDir()
+		must(t, os.CopyFS(backup, os.DirFS(bob.dir)))
+		bob.dir = backup
+		bob.write("f", "f") // as it was before the record's last change
+		bob.remove("late")
+		if changes, err := bob.try(t.Context()); !errors.Is(err, ErrMissing) || len(changes) > 0 {
+			t.Fatalf("a copy that is not whole made %q, and ended with %v", changes, err)
+		}
+		bob.write("late", "late")
+		bob.sync()
+		bob.holds("f=hers", "f.conflict=f", "late=late")
+		bob.remove("late")
+		bob.syncs("saved delete late")
 	})
 }
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The servers and Bob's home go back to last night's backup, so no alarm is raised. His synced folder has the only copy of today's work.
 # The next sync may neither delete nor replace that. CONTROL=1: only the servers go back.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 up() { "$FG" dev up $C "$@" >/dev/null 2>&1; }
 up --nodes 1 && mkdir $T/folder && echo old >$T/folder/plan && as bob sync $T/folder /team || exit 2

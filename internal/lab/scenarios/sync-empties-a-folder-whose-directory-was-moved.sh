@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Alice moves a directory that Bob syncs, and then a put of Carol's makes the old name again. Bob's sync must delete nothing.
 # CONTROL=1: nobody makes it again.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 mkdir $T/folder && echo text >$T/folder/plan && as bob sync $T/folder /team && as alice mv /team /moved || exit 2

@@ -2,7 +2,6 @@
 # Bob's folder is lost, and his sync --watch waits for it. He restores it from a backup, which brings the record before the files.
 # Nothing may be deleted for the others meanwhile, and the backup's version may not replace Alice's later edit.
 # CONTROL=1: the folder gets its name once it is whole.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 mkdir -p $T/folder/src && echo old >$T/folder/src/plan && echo kept >$T/folder/src/other || exit 2
