@@ -43,7 +43,7 @@ func Open(c *client.Client, in io.Reader) (io.Reader, error) {
 	case len(start) < len(label): // A terminal says only once that it has ended.
 		return bytes.NewReader(start), nil
 	case string(start) != label:
-		return io.MultiReader(bytes.NewReader(start), in), nil
+		return Plain{io.MultiReader(bytes.NewReader(start), in)}, nil
 	}
 	box, err := c.HomeCipher()
 	if err != nil {
@@ -66,3 +66,6 @@ func (k deviceKey) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
 	}
 	return nil, ErrOtherDevice
 }
+
+// Plain is what Open returns for input that it passes on as it is, after reading its first few bytes.
+type Plain struct{ io.Reader }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -35,3 +36,6 @@ func (t *target) setModTime(name string, modTime time.Time) error {
 	}
 	return t.root.Chtimes(name, modTime, modTime)
 }
+
+// nextData takes all of a file for data.
+func nextData(_ *os.File, offset, size int64) (start, end int64) { return offset, size }

@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -82,8 +81,9 @@ func (g *getter) keepFile(local string, info *client.Info, old fs.FileInfo) (boo
 		return false, nil
 	}
 	defer onDisk(g.observer, file.Close)
-	in := &localReader{in: file, observer: g.observer}
-	same, err := g.tree.Matches(g.ctx, info, io.TeeReader(in, meter{g.observer}))
+	held := &sparseFile{file: file, size: old.Size()}
+	in := newSource(held, held, g.observer)
+	same, err := g.tree.Matches(g.ctx, info, in)
 	switch {
 	case err != nil && in.err == nil:
 		return false, err

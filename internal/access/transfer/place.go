@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"strings"
@@ -26,6 +25,9 @@ type target struct {
 	client  *client.Client
 	root    *os.Root // nothing is written but through it
 	lacking sync.Map // the attributes that its disk has refused
+
+	resumes   bool // see resume.go
+	leftovers sync.Map
 }
 
 func (t *target) path(name string) string { return strings.TrimSuffix(t.root.Name(), "/") + "/" + name }
@@ -97,7 +99,7 @@ func (t *target) discard(temp string) {
 
 // explain puts a file's name in its error, in place of the temporary one.
 func (t *target) explain(err error, temp, name string) error {
-	if failed, ok := err.(*fs.PathError); ok && strings.HasSuffix(failed.Path, temp) {
+	if failed, ok := err.(*fs.PathError); ok && (strings.HasSuffix(failed.Path, temp) || strings.Contains(failed.Path, resumablePrefix(name))) {
 		return &fs.PathError{Op: "write", Path: t.path(name), Err: failed.Err}
 	}
 	if failed, ok := err.(*os.LinkError); ok {
@@ -140,16 +142,26 @@ func fetchedMode(saved fs.FileMode) fs.FileMode {
 
 func (t *target) write(ctx context.Context, temp, name string, f *client.File) error {
 	info := f.Info()
-	file, err := fromDisk(t.Observer, func() (*os.File, error) {
-		return t.root.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, whileWriting(info.Mode))
-	})
+	file, err := fromDisk(t.Observer, func() (*partial, error) { return t.openPartial(temp, name, &info) })
 	if err != nil {
 		return err
 	}
-	out := &sparseWriter{file: file, size: info.Size, observer: t.Observer}
-	_, err = f.WriteTo(ctx, io.MultiWriter(out, meter{t.Observer}))
+	out := &sparseWriter{file: file.File, size: info.Size, observer: t.Observer}
+	if file.isLeftover {
+		out.offset, err = t.keepSharedStart(ctx, file, f)
+	}
+	if err == nil {
+		_, err = f.WriteRestTo(ctx, out, out.offset)
+	}
 	err = cmp.Or(out.err, err)
 	return onDisk(t.Observer, func() error {
+		if err != nil && file.isWorthKeeping(ctx, err, out.offset) {
+			file.Close()
+			return err
+		}
+		if file.name != temp {
+			defer t.root.Remove(file.name) // if it has failed
+		}
 		if err == nil {
 			err = t.ifKept("mode", name, file.Chmod(fetchedMode(info.Mode)))
 		}
@@ -158,6 +170,9 @@ func (t *target) write(ctx context.Context, temp, name string, f *client.File) e
 			if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) {
 				err = nil
 			}
+		}
+		if err == nil && file.name != temp {
+			err = t.root.Rename(file.name, temp) // while it is locked
 		}
 		if err := cmp.Or(err, file.Close()); err != nil {
 			return err
@@ -171,7 +186,7 @@ const holeSize = 4096
 
 var zeros [holeSize]byte
 
-// A sparseWriter writes a new file from its start, and leaves a hole for each block of zeros.
+// A sparseWriter writes a file from its end on, and leaves a hole for each block of zeros.
 // It keeps the file's error, which the client would return as one of its own.
 type sparseWriter struct {
 	file     *os.File
@@ -186,7 +201,15 @@ func (w *sparseWriter) Write(p []byte) (int, error) {
 		return 0, w.err
 	}
 	w.offset += int64(len(p))
+	w.observer.Advanced(int64(len(p)))
 	return len(p), nil
+}
+
+func (w *sparseWriter) WriteHole(length int64) error {
+	w.offset += length - 1
+	w.observer.Advanced(length - 1)
+	_, err := w.Write(zeros[:1]) // which sets the size, if it is the last
+	return err
 }
 
 func (w *sparseWriter) write(p []byte) error {

@@ -568,10 +568,10 @@ func (p *putter) unchanged(local string, r io.Reader, info fs.FileInfo, old *cli
 		return false, nil
 	}
 	// Bytes that match are a whole version, so they need no second pass.
-	in := &localReader{in: io.LimitReader(r, old.Size), observer: p.observer}
-	var head keyBuffer
-	same, err := p.tree.Matches(p.ctx, old, io.TeeReader(in, io.MultiWriter(&head, meter{p.observer})))
-	if same && holdsKey(p.client, head) {
+	in := newSource(r, r, p.observer)
+	in.limit = old.Size
+	same, err := p.tree.Matches(p.ctx, old, in)
+	if same && holdsKey(p.client, in.head) {
 		return false, fmt.Errorf("%w, but it has been saved before: replace that key", keyError(local))
 	}
 	if !same {

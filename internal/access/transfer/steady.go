@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
@@ -22,10 +23,10 @@ const passBuffer = 256 << 10
 // clock, and by a call that had begun earlier. So it reads the file a second time. If both passes
 // agree, the file held their bytes at the moment between them.
 type steadyReader struct {
-	file   *os.File
+	sparseFile
 	before fs.FileInfo
 	start  int64
-	read   int64
+	holes  []client.Extent // that it has skipped
 	sum    maphash.Hash
 	end    error // io.EOF, or why the file is not to be believed
 }
@@ -44,17 +45,16 @@ func steadySince(f *os.File, before fs.FileInfo) io.Reader {
 	if err != nil {
 		return f // it is a stream by another name
 	}
-	return &steadyReader{file: f, before: before, start: start}
+	return &steadyReader{sparseFile: sparseFile{file: f, size: before.Size(), offset: start}, before: before, start: start}
 }
 
 func (r *steadyReader) Read(p []byte) (int, error) {
 	if r.end != nil {
 		return 0, r.end
 	}
-	n, err := r.file.Read(p)
+	n, err := r.sparseFile.Read(p)
 	r.sum.Write(p[:n])
-	r.read += int64(n)
-	if r.start+r.read > r.before.Size() && n > 0 {
+	if r.offset > r.before.Size() && n > 0 {
 		r.end = r.checkStat() // or a file that grows fast would never end
 	}
 	if err == io.EOF {
@@ -62,6 +62,14 @@ func (r *steadyReader) Read(p []byte) (int, error) {
 		err = r.end
 	}
 	return n, err
+}
+
+func (r *steadyReader) SkipHole() int64 {
+	length := r.sparseFile.SkipHole()
+	if length > 0 {
+		r.holes = append(r.holes, client.Extent{Start: r.offset - length, End: r.offset})
+	}
+	return length
 }
 
 func changedError(f *os.File) error {
@@ -81,7 +89,7 @@ func (r *steadyReader) check() error {
 	if err := r.checkStat(); err != nil {
 		return err
 	}
-	if r.read != max(r.before.Size()-r.start, 0) {
+	if r.offset-r.start != max(r.before.Size()-r.start, 0) {
 		if isMadeOnReading(r.before) {
 			return io.EOF
 		}
@@ -89,9 +97,21 @@ func (r *steadyReader) check() error {
 	}
 	var again maphash.Hash
 	again.SetSeed(r.sum.Seed())
-	buffer := make([]byte, min(r.read+1, passBuffer))
-	if _, err := io.CopyBuffer(&again, io.NewSectionReader(r.file, r.start, r.read), buffer); err != nil {
-		return err
+	buffer := make([]byte, min(r.offset-r.start+1, passBuffer))
+	from := r.start
+	for _, hole := range append(r.holes, client.Extent{Start: r.offset, End: r.offset}) {
+		if _, err := io.CopyBuffer(&again, io.NewSectionReader(r.file, from, hole.Start-from), buffer); err != nil {
+			return err
+		}
+		if from = hole.End; hole.Start == hole.End {
+			continue
+		}
+		if data, _ := nextData(r.file, hole.Start, r.size); data < hole.End {
+			return changedError(r.file)
+		}
+	}
+	if len(r.holes) > 0 {
+		r.file.Seek(r.offset, io.SeekStart) // Others may share the offset of standard input.
 	}
 	if again.Sum64() != r.sum.Sum64() {
 		return changedError(r.file)

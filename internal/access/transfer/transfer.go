@@ -84,6 +84,11 @@ func (m meter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func (m meter) WriteHole(length int64) error {
+	m.Advanced(length)
+	return nil
+}
+
 // A localReader reads a local file for the client. It keeps the file's error, which the client
 // would return as one of its own.
 type localReader struct {

@@ -39,10 +39,12 @@ func Upload(ctx context.Context, c *client.Client, name, source string, r io.Rea
 	if err != nil {
 		return nil, err
 	}
-	in := &localReader{in: plain, observer: o}
-	var head keyBuffer
-	content, err := c.Upload(ctx, name, io.TeeReader(in, io.MultiWriter(&head, meter{o})))
-	if holdsKey(c, head) { // a file this small leaves the device only with its update
+	in := newSource(plain, r, o)
+	if _, isAsItIs := plain.(kept.Plain); !isAsItIs {
+		in.holes = nil
+	}
+	content, err := c.Upload(ctx, name, in)
+	if holdsKey(c, in.head) { // a file this small leaves the device only with its update
 		return nil, keyError(source)
 	}
 	return content, cmp.Or(in.err, err)
