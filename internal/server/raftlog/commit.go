@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -18,6 +19,21 @@ import (
 // and questions share a link, so none of the old process's can follow. Without
 // the leader's word a follower tells nobody of what that process had still sent.
 // A change of voters is left to the leader alone.
+//
+// Counting doubles the messages. On a fast network they cost more than the wait that they
+// save, so the leader keeps its word to itself there, and the followers then do the same.
+
+// nearRoundTrip is the one below which a network counts as fast.
+const nearRoundTrip = 500 * time.Microsecond
+
+// followersCount reports whether this node should tell the followers how far it has synced.
+func (l *Log) followersCount() bool {
+	if l.leading() {
+		return l.quorumRoundTrip((*link).leastRoundTrip) >= nearRoundTrip
+	}
+	leaders := l.syncedBy(l.leader.id)
+	return leaders > 0 && l.synced.index <= leaders+2*maxUncommitted
+}
 
 // noteSynced is given each reply that a sync has made true.
 func (l *Log) noteSynced(m *pb.Message) {
@@ -27,7 +43,7 @@ func (l *Log) noteSynced(m *pb.Message) {
 }
 
 func (l *Log) announceSynced() {
-	if l.announced == l.synced || l.synced.term != l.leader.term || !l.leader.known || l.syncedBy(l.leader.id) == 0 {
+	if l.announced == l.synced || l.synced.term != l.leader.term || !l.leader.known || !l.followersCount() {
 		return
 	}
 	l.announced = l.synced
@@ -79,5 +95,5 @@ func (l *Log) isRedundantCommit(m *pb.Message, before uint64) bool {
 	if m.GetType() != pb.MsgApp || len(m.Entries) > 0 || l.hard.commit == before {
 		return false
 	}
-	return l.hard.commit <= l.syncedBy(l.cfg.Self) && !l.changeAfter(before)
+	return l.hard.commit <= l.syncedBy(l.cfg.Self) && !l.changeAfter(before) && l.followersCount()
 }

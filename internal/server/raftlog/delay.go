@@ -82,7 +82,7 @@ func (l *Log) measureDelay() {
 		return
 	}
 	// A stall also shows in the other two, so they are not added up.
-	delay := min(l.quorumRoundTrip()+max(d.stall, d.write, d.apply), noQuorumDelay)
+	delay := min(l.quorumRoundTrip((*link).lastRoundTrip)+max(d.stall, d.write, d.apply), noQuorumDelay)
 	d.stall, d.write, d.apply = 0, 0, 0
 	d.windowBegan = now
 	if l.leading() && delay < noQuorumDelay {
@@ -94,13 +94,13 @@ func (l *Log) measureDelay() {
 	}
 }
 
-func (l *Log) quorumRoundTrip() time.Duration {
-	var roundTrips []time.Duration
+func (l *Log) quorumRoundTrip(of func(*link) time.Duration) time.Duration {
+	roundTrips := make([]time.Duration, 0, MaxVoters)
 	for _, id := range l.voters.ids {
 		if id == l.cfg.Self {
 			roundTrips = append(roundTrips, 0)
-		} else if p := l.peers[id]; p != nil && p.control.roundTrip.Load() > 0 {
-			roundTrips = append(roundTrips, time.Duration(p.control.roundTrip.Load()))
+		} else if p := l.peers[id]; p != nil && p.control.lastRoundTrip() > 0 {
+			roundTrips = append(roundTrips, of(&p.control))
 		}
 	}
 	if len(roundTrips) < l.voters.quorum() {

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -68,6 +69,7 @@ type link struct {
 	number  uint64     // of inbound
 
 	roundTrip atomic.Int64 // how long the last probe took, or 0 without a connection
+	least     atomic.Int64 // about the shortest of the recent ones
 
 	mu     sync.Mutex
 	queue  messages
@@ -81,6 +83,9 @@ type link struct {
 	// a slow network or processor would have the same frame given up and sent again for ever.
 	slowness int
 }
+
+func (k *link) lastRoundTrip() time.Duration  { return time.Duration(k.roundTrip.Load()) }
+func (k *link) leastRoundTrip() time.Duration { return time.Duration(k.least.Load()) }
 
 // A probe asks the peer to confirm what was sent to it.
 type probe struct {
@@ -109,7 +114,10 @@ func (k *link) confirmed(p *probe, now time.Time) {
 	if p == nil {
 		return
 	}
-	k.roundTrip.Store(int64(max(now.Sub(p.sent), 1)))
+	took := int64(max(now.Sub(p.sent), 1))
+	least := cmp.Or(k.least.Load(), took)
+	k.least.Store(min(took, least+least/64))
+	k.roundTrip.Store(took)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if p.size >= telltaleSize && 4*now.Sub(p.sent) < transferTime(p.size)<<k.slowness {
