@@ -111,7 +111,7 @@ func (c *Client) Purge(ctx context.Context, plan *Purge) error {
 			c.log.Warn("this file may keep ciphertext that its edits have replaced, until it is put anew", "path", plan.Kept[i], "error", err)
 		}
 	}
-	return fail("purge", plan.path, c.awaitSweeps(ctx))
+	return fail("purge", plan.path, c.awaitSweeps(ctx, len(plan.Versions) == 0))
 }
 
 var (

@@ -9,11 +9,13 @@ import (
 
 // AwaitSweeps returns once every node says that it has freed the contents of all versions that have expired.
 // No purge can name those. It fails with [ErrUnswept], and names the nodes, if that takes over 20 seconds.
+// For administrators, since it also has the nodes cut their logs.
 func (c *Client) AwaitSweeps(ctx context.Context) error {
-	return fail("purge", "", c.awaitSweeps(ctx))
+	return fail("purge", "", c.awaitSweeps(ctx, true))
 }
 
-func (c *Client) awaitSweeps(ctx context.Context) error {
+// awaitSweeps need not cut the logs after a purge of some version, which does that.
+func (c *Client) awaitSweeps(ctx context.Context, cutsLogs bool) error {
 	const patience, pause = 20 * time.Second, 250 * time.Millisecond
 	var horizon uint64 // as the nodes first gave it; it starts at 1
 	for end := time.Now().Add(patience); ; {
@@ -24,6 +26,11 @@ func (c *Client) awaitSweeps(ctx context.Context) error {
 			}
 		}
 		late := unswept(nodes, horizon)
+		if horizon > 1 && len(late) == 0 && cutsLogs {
+			cutting, cancel := context.WithTimeout(ctx, patience)
+			late = c.device.CutLogs(cutting)
+			cancel()
+		}
 		if horizon == 1 || horizon > 0 && len(late) == 0 {
 			return nil
 		}

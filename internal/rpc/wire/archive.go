@@ -32,6 +32,9 @@ const (
 // CallWaiveZones has a node answer the saves of the caller, an administrator, that now wait for a second failure zone.
 const CallWaiveZones Kind = 21 // nothing -> nothing
 
+// CallCutLog returns once the node's Raft log has nothing that had expired. It is for administrators.
+const CallCutLog Kind = 22 // nothing -> nothing
+
 // NodeStatus is a node's own, unverified, account of itself.
 type NodeStatus struct {
 	ID                   format.NodeID

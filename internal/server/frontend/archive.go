@@ -155,6 +155,11 @@ func (f *Frontend) dispatchCall(l archive.Archive, guest *Caller, kind wire.Kind
 		return f.countBlocks(guest, request)
 	case wire.CallWaiveZones:
 		return wire.Nothing, f.waiveZones(guest.Device)
+	case wire.CallCutLog:
+		if !f.Ledger.History.Tip().State.Policy.Administers(guest.Device) || guest.job != nil {
+			return nil, errors.New("only an administrator can have the log cut")
+		}
+		return wire.Nothing, f.CutLog(guest.conn.Context())
 	case wire.CallProbe:
 		return f.probe(guest.User, request)
 	}

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -62,7 +64,7 @@ func (e *eraser) step() error {
 	}
 	policy := e.current.Load().ledger.History.Tip().State.Policy
 	if !slices.Equal(policy.Purged, e.forgotten) {
-		if err := e.log.Load().Forget(e.open, e.advance); err != nil {
+		if err := e.cutLog(e.open, 0); err != nil {
 			return err
 		}
 		e.forgotten = policy.Purged
@@ -98,10 +100,43 @@ func (n *Node) redactOldLogs() error {
 	})
 }
 
+// A logCut lets the log be cut once at a time.
+type logCut struct {
+	mu      sync.Mutex
+	horizon uint64 // as it was before the last
+}
+
+// cutExpiredLog is for a purge that names no version, and so changes no policy. The log has the contents of small files.
+func (r *replica) cutExpiredLog(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.open, cancel)()
+	return r.cutLog(ctx, r.current.Load().ledger.History.Horizon())
+}
+
+// cutLog does nothing if a horizon is given, and the log has been cut since that was reached.
+func (r *replica) cutLog(ctx context.Context, horizon uint64) error {
+	r.logCut.mu.Lock()
+	defer r.logCut.mu.Unlock()
+	log := r.log.Load()
+	switch {
+	case horizon != 0 && horizon <= r.logCut.horizon:
+		return nil
+	case log == nil:
+		return errors.New("the node is starting")
+	}
+	horizon = r.current.Load().ledger.History.Horizon()
+	if err := log.Forget(ctx, r.advance); err != nil {
+		return err
+	}
+	r.logCut.horizon = horizon
+	return nil
+}
+
 // advance brings the checkpoint past the present end of the log, though the cluster may be idle.
-func (e *eraser) advance() {
-	e.current.Load().frontend.Barrier() // if it fails, the log calls again
-	e.hurryCheckpoint()
+func (r *replica) advance() {
+	r.current.Load().frontend.Barrier() // if it fails, the log calls again
+	r.hurryCheckpoint()
 }
 
 func notIn(old, now []format.Hash) []format.Hash {

@@ -33,6 +33,7 @@ const (
 
 // A replica is the state machine that the log drives.
 type replica struct {
+	logCut             logCut
 	node               *Node
 	log                atomic.Pointer[raftlog.Log]
 	current            atomic.Pointer[ledgerServices]
@@ -155,6 +156,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 		Broadcast:  func(news frontend.PeerMsg) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
 		Condition:  func() (bool, bool, string) { s := n.Stats(); return s.Drained(), s.cannotDrain(), s.Trouble() },
 		Swept:      func() uint64 { return r.current.Load().collector.Swept() },
+		CutLog:     r.cutExpiredLog,
 		Disk:       n.disk,
 		WithBlocks: n.withBlocks,
 		Zones:      zones,
