@@ -76,7 +76,11 @@ func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
 		owners[i] = format.UserID(i / 2)
 	}
 	team := fx.NewPresentTeam(owners...)
-	for seed := range seeded.Seeds(t, 4) {
+	seeds, entries := uint64(4), 120
+	if testing.Short() {
+		seeds, entries = 2, 30
+	}
+	for seed := range seeded.Seeds(t, seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 0))
@@ -98,15 +102,15 @@ func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
 				return append(fx.Path(dirs[uneven(len(dirs))]), tagOf(uneven(2000)))
 			}
 			m := newMix(l, team, r, file, fx.Path("a/b"), s.apply)
-			for i := range 120 {
+			for i := range entries {
 				s.apply(m.entry(1+r.IntN(1<<r.IntN(10)), r.IntN(100), 1+r.IntN(4)))
-				if r.IntN(8) == 0 || i == 119 {
+				if r.IntN(8) == 0 || i == entries-1 {
 					s.vouch()
 					fx.Must(0, l.Saver.Checkpoint(nothing))
 				}
 			}
 			for _, status := range []format.Status{format.OK, format.Exists, format.NotFound, format.Leased, format.OverQuota} {
-				if s.results[status] == 0 {
+				if s.results[status] == 0 && !testing.Short() {
 					t.Errorf("no result was %q: %v", status, s.results)
 				}
 			}

@@ -289,6 +289,10 @@ func TestAHeadThatWasOnlyShownOutlivesItsHeader(t *testing.T) {
 }
 
 func TestPruningReadsOnlyDirectoriesThatCanHaveLostALayer(t *testing.T) {
+	skip.Slow(t)
+	if testing.Short() {
+		t.Skip("it runs on one goroutine")
+	}
 	a, r := newAging(t), rand.New(rand.NewPCG(seeded.Rand(t).Uint64(), 0))
 	const stillDirs = 100
 	var still []format.Change
