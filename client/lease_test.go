@@ -551,3 +551,62 @@ func testRevokingAgainOutlastsTheLeaseToo(t *testing.T) {
 		t.Fatal("a revoked device can still read from its cache")
 	}
 }
+
+// ownAndDefer has a user take the exclusive lease of a directory, and save a file there only when that ends.
+func (u user) ownAndDefer(dir string) *client.Lease {
+	u.t.Helper()
+	var lease *client.Lease
+	u.until("the lease is granted", func() bool {
+		lease, _ = u.Own(u.ctx, dir)
+		return lease.Remaining() > 0
+	})
+	change := u.file(dir+"/deferred", "text").Under(lease)
+	u.t.Cleanup(u.OnLeaseEnd(func(ended *client.Lease, _ bool) {
+		if ended == lease {
+			_, _ = u.Apply(u.ctx, change) // The test reads what has become of it.
+		}
+	}))
+	return lease
+}
+
+func TestAReaderSeesWhatAnothersLeaseHasDeferred(t *testing.T) {
+	faketime.Test(t, testAReaderSeesWhatAnothersLeaseHasDeferred)
+}
+
+func testAReaderSeesWhatAnothersLeaseHasDeferred(t *testing.T) {
+	_, alice, bob := start(t, 3)
+	alice.apply(client.Mkdir("/a", client.Attr{}), client.Mkdir("/a/d", client.Attr{}))
+	lease := alice.ownAndDefer("/a/d")
+	bob.stat("/a")
+	alice.stat("/a/d")
+	time.Sleep(100 * time.Millisecond)
+	if lease.Remaining() == 0 {
+		t.Fatal("a read above the lease, or its holder's own, has recalled it")
+	}
+	began := time.Now()
+	bob.stat("/a/d/deferred")
+	if took := time.Since(began); took > time.Second {
+		t.Errorf("the read took %v", took)
+	}
+}
+
+func TestAReaderWaitsOneTermForASilentLeaseHolder(t *testing.T) {
+	faketime.Test(t, testAReaderWaitsOneTermForASilentLeaseHolder)
+}
+
+func testAReaderWaitsOneTermForASilentLeaseHolder(t *testing.T) {
+	cluster, _, bob := start(t, 3)
+	alice, cable := onCable(t, cluster, "alice")
+	alice.apply(client.Mkdir("/d", client.Attr{}))
+	alice.ownAndDefer("/d")
+	cable.cut(true)
+	defer cable.cut(false)
+	for _, longest := range []time.Duration{3 * time.Second, time.Second / 2} {
+		began := time.Now()
+		_, err := bob.Stat(bob.ctx, "/d/deferred")
+		bob.is(err, client.ErrNotExist)
+		if took := time.Since(began); took > longest {
+			t.Errorf("the read took %v, and not at most %v", took, longest)
+		}
+	}
+}

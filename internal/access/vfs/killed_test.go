@@ -176,3 +176,23 @@ func (b logBench) wantNames(want map[string]bool) {
 }
 
 func (b logBench) queued() int { return len(b.fs.reader.queue.Front(math.MaxInt)) }
+
+func TestAPowerCutRepeatsNoAppendThatTheLogDoesNotShowAsSent(t *testing.T) {
+	for sent := range 4 {
+		b := newLogBench(t)
+		for _, text := range []string{"1", "2", "3"} {
+			b.deferAppend("log", text)
+		}
+		name := filepath.Join(b.home, "deferred")
+		onDisk := fixture.Must(os.ReadFile(name))
+		for range sent {
+			b.fs.reader.queue.SaveFront(t.Context(), 1)
+		}
+		b.check(os.WriteFile(name, onDisk, 0o600))
+		b.restart()
+		b.wantText("/d/log", "123")
+		if kept := writeback.Unsaved(b.home); len(kept) > 0 {
+			t.Errorf("after %d updates, %s was kept", sent, kept)
+		}
+	}
+}

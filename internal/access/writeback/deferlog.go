@@ -55,13 +55,14 @@ type logEntry struct {
 	Processes []uint32
 	Appended  int64
 	File      uint64 // the identity of the log
+	Run       uint32 // of the queue that has deferred it: see tag.go
 	// These are those of the update that is about to be signed, and of the one before it.
 	Tag, LastTag client.Tag
 }
 
-func entryFor(serial uint64, r *record) *logEntry {
+func entryFor(run uint32, serial uint64, r *record) *logEntry {
 	return &logEntry{
-		Kind: logDeferred, Serials: []uint64{serial}, Action: r.Action, Paths: r.Paths, Dirs: r.dirs,
+		Kind: logDeferred, Run: run, Serials: []uint64{serial}, Action: r.Action, Paths: r.Paths, Dirs: r.dirs,
 		Before: r.before, After: r.after, Data: r.Data, Leases: r.under, Processes: r.processes, Appended: r.Appended,
 	}
 }
@@ -118,6 +119,7 @@ func (f *framer) frame(e *logEntry) ([]byte, error) {
 type backlog struct {
 	tickets []*Ticket
 	inDoubt []*Ticket // the first of them, if their update may have been signed
+	run     uint32    // of the queue that has deferred them, or 0
 	damaged []byte    // what could not be read
 
 	tag, lastTag client.Tag // of that update, and of the one before it
@@ -178,6 +180,7 @@ func (b *backlog) note(e *logEntry) {
 	named := func(t *Ticket) bool { return slices.Contains(e.Serials, t.serial) }
 	switch e.Kind {
 	case logDeferred:
+		b.run = e.Run
 		r := record{e.Action, e.Paths, e.Dirs, e.Before, e.After, e.Data, e.Appended, e.Leases, e.Processes}
 		b.tickets = append(b.tickets, &Ticket{serial: e.Serials[0], record: r, unleased: true})
 	case logSending:

@@ -56,9 +56,12 @@ type Queue struct {
 	home   string
 	view   *source.Snapshot
 	leaser *leaser
-	wake   chan struct{}
-	disk   *deferLog
-	losses *Losses
+	// hasGivenUp says that tickets have left out of turn since the log was last synced, which no tag tells. Only the sender uses it.
+	hasGivenUp bool
+	runNumber  uint32 // 0 if it only saves what an earlier queue has left
+	wake       chan struct{}
+	disk       *deferLog
+	losses     *Losses
 	// keepBusy makes umount fail until release is called.
 	keepBusy  func() (release func(), err error)
 	checkRoom func(bytes int64) error
@@ -109,6 +112,7 @@ func Open(life context.Context, c Config) (*Queue, error) {
 	q := newQueue(c.Client, c.Home, c.Logger)
 	q.losses, q.view = c.Losses, c.View
 	q.keepBusy, q.checkRoom = c.KeepBusy, c.CheckRoom
+	q.runNumber = newRun(c.Client.LastTag())
 	q.leaser = &leaser{client: c.Client, life: life, firstUse: c.View.Expire}
 	return q, q.openLog(life)
 }
@@ -206,7 +210,7 @@ func (q *Queue) writeDown(t *Ticket) (ok bool) {
 		}
 		t.under = addOnce(t.under, q.leaseNumbers[lease])
 	}
-	if q.disk.append(entryFor(q.serial+1, &t.record)) != nil {
+	if q.disk.append(entryFor(q.runNumber, q.serial+1, &t.record)) != nil {
 		if len(q.tickets) == 0 {
 			q.endBusy()
 		}
@@ -339,11 +343,16 @@ func (q *Queue) Send(ctx context.Context, batch []*Ticket) error {
 		return err
 	}
 	sending := entryAbout(logSending, batch)
-	sending.Tag, sending.LastTag = client.Tag(rand.Uint64()|1), q.client.LastTag()
+	naming := batchTag{q.runNumber, batch[0].serial, batch[len(batch)-1].serial}.encode()
+	sending.Tag, sending.LastTag = cmp.Or(naming, client.Tag(rand.Uint64()|1)), q.client.LastTag()
 	q.mu.Lock()
 	err = q.disk.append(sending)
 	q.mu.Unlock()
-	if err := cmp.Or(err, q.disk.sync()); err != nil {
+	if err == nil && (naming == 0 || q.hasGivenUp) {
+		err = q.disk.sync()
+		q.hasGivenUp = q.hasGivenUp && err != nil
+	}
+	if err != nil {
 		return err
 	}
 	var saved client.Saved
@@ -498,6 +507,7 @@ func (q *Queue) remove(done []*Ticket, err error) {
 	}
 	if err != nil {
 		q.lastFailure = err
+		q.hasGivenUp = true
 	}
 	if len(q.tickets) == 0 {
 		q.failing = false

@@ -114,7 +114,7 @@ func (q *Queue) keepDamaged(part []byte) error {
 // wasApplied reports whether the update that is in doubt is in the history. The device's journal tells, unless
 // the log is from an earlier release, or the journal has been replaced since, as by a recovery.
 func (b *backlog) wasApplied(ctx context.Context, c *client.Client) (bool, error) {
-	if len(b.inDoubt) == 0 {
+	if b.catchUp(c.LastTag()); len(b.inDoubt) == 0 {
 		return false, nil
 	}
 	last, applied, err := c.LastTagOutcome(ctx)
@@ -197,6 +197,9 @@ func (q *Queue) openLog(ctx context.Context) (err error) {
 	}
 	if q.disk, _, err = openLogOf(q.client, q.home); err != nil {
 		return err
+	}
+	if err := q.disk.sync(); err != nil { // or an earlier run's changes could come back, beside a tag of this one
+		return errors.Join(err, q.disk.file.Close())
 	}
 	liveLogs.Store(q.client, nil)
 	return nil

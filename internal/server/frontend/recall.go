@@ -295,6 +295,39 @@ func (l *leases) mustWaitForHolders(s *session, structure *format.Structure, now
 	return early || hopeful && !l.awaitsRelease(s.saves)
 }
 
+// awaitDeferredChanges recalls the exclusive leases that hide changes from some reads, and has the client ask again until those
+// are released or have run out. The session does not wait, since their holders may need its vouches.
+func (s *session) awaitDeferredChanges(queries []format.Query, asks []wire.ReadOptions, now time.Time) error {
+	f, tip := s.frontend, s.frontend.Ledger.History.Tip()
+	var longest time.Duration
+	for i := 0; i < len(queries) && tip.Header.Holders > 0; i++ {
+		for _, lease := range tip.LeasesHiding(s.device, &queries[i]) {
+			longest = max(longest, f.recallForReader(lease, queries[i].Path, now))
+		}
+	}
+	if longest == 0 {
+		return nil
+	}
+	declined := &wire.Declined{Milliseconds: uint32(longest.Milliseconds()), Detail: "another machine is saving what it has deferred there"}
+	for i := range asks {
+		declined.Reads = append(declined.Reads, asks[i].ID)
+	}
+	return declined
+}
+
+// recallForReader returns how long a reader is to pause for a lease, or 0 if its holder has been silent for a term.
+func (f *Frontend) recallForReader(lease state.BlockingHold, path format.Path, now time.Time) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if lease.Renewed <= f.leases.aged {
+		return 0
+	}
+	if times, known := f.leases.recalled[lease.HoldID]; !known || now.Sub(times.last) > recallAgain {
+		f.leases.recallEverywhere(&RecallMsg{[]format.HoldID{lease.HoldID}, slices.Clone(path)}, now)
+	}
+	return min(time.Millisecond+now.Sub(f.leases.recalled[lease.HoldID].first)/4, recallAgain)
+}
+
 // recallsAt reports whether a structure recalls the leases in its way, and gives a
 // path that it writes.
 func recallsAt(s *format.Structure) (format.Path, bool) {

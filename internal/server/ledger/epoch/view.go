@@ -67,6 +67,14 @@ func (e *Epoch) BlockingHolds(s *format.Structure) []state.BlockingHold {
 	return e.State.BlockingHolds(&w, s)
 }
 
+// LeasesHiding returns the exclusive leases whose holders may have deferred changes that a device's query would show.
+func (e *Epoch) LeasesHiding(asker format.DeviceID, q *format.Query) []state.BlockingHold {
+	var w merkle.Walk
+	w.Record()
+	defer w.Release()
+	return e.State.LeasesHiding(&w, asker, q)
+}
+
 // LinkedNames returns the names of linked files that a structure would rewrite after a recent epoch.
 func (e *Epoch) LinkedNames(s *format.Structure) []format.Path {
 	var w merkle.Walk
