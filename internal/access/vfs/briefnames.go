@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// Most of a writer's requests are lookups of the directories on its paths. With both Writeback and Stale,
+// Most requests are lookups of the directories on a path. With Stale,
 // the kernel may keep such a name for a moment while a lease holds it in place. The lease is released only after that.
 //
 // The kernel's timeouts count no sleep, and start late if the caller stalls. So such a directory counts as reached through a
-// stale view: whatever is then asked of it checks its path, and has the kernel walk again. See journal/what-a-writer-waits-for.md.
+// stale view: whatever is then asked of it checks its path, and has the kernel walk again. See journal/names-in-the-kernel.md.
 
 const (
 	nameTimeout = 10 * time.Millisecond
@@ -18,24 +18,29 @@ const (
 	nameLife = nameTimeout + 20*time.Millisecond
 )
 
+func (o *Options) lendsNames() bool { return o.Stale >= nameLife && o.At == nil }
+
 // lendName lets the kernel keep the answer to a lookup, if it may.
 func (ns *namespace) lendName(name alias, out *Entry) {
-	if ns.reader.queue == nil || ns.Stale < nameLife {
+	if !ns.lendsNames() {
 		return
 	}
 	ns.mu.Lock()
 	n := name.dir.children[name.name]
-	isFresh := n != nil && n.id == out.Node && !n.stranded && !n.fromView
+	isAnswer := n != nil && n.id == out.Node && !n.stranded
 	// The kernel would not notice a change that is made through a second node of the parent.
-	isFit := isFresh && n.info.IsDir() && len(ns.table.nodesOfDir(name.dir)) == 1
-	ns.mu.Unlock()
-	if !isFit {
+	if !isAnswer || !n.info.IsDir() || len(ns.table.nodesOfDir(name.dir)) > 1 {
+		ns.mu.Unlock()
 		return
 	}
-	at := ns.table.pathOf(n)
+	at, known, isFresh := n.path(), n.info, !n.fromView
+	ns.mu.Unlock()
 	lease := ns.client.Owned(at)
-	if lease == nil {
+	if lease == nil || !isFresh {
 		found, _ := ns.client.Ancestor(at)
+		if !isFresh && (!isSameDir(&found, &known) || ns.reader.queue.Decides(at)) {
+			return
+		}
 		lease = found.Lease
 	}
 	ns.mu.Lock()

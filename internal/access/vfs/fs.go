@@ -125,12 +125,15 @@ func Start(c *client.Client, k Kernel, o Options) (*FS, error) {
 			end()
 			return nil, err
 		}
-		awaitQueue := f.reader.queue.Start(life, f.names.outwaitNames)
+		awaitQueue := f.reader.queue.Start(life)
 		f.stop = func() {
 			end()
 			awaitQueue()
 			f.reader.queue.Close()
 		}
+	}
+	if o.lendsNames() {
+		context.AfterFunc(life, c.OnLeaseEnd(func(*client.Lease, bool) { f.names.outwaitNames() }))
 	}
 	go f.names.prune()
 	return f, nil

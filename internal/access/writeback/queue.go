@@ -118,14 +118,13 @@ func Open(life context.Context, c Config) (*Queue, error) {
 }
 
 // Start saves deferred changes until life ends, and puts the client's other updates behind them. A lease is
-// released once its changes are saved and leaseEnds has returned. wait returns when all that has stopped.
-func (q *Queue) Start(life context.Context, leaseEnds func()) (wait func()) {
+// released once its changes are saved. wait returns when all that has stopped.
+func (q *Queue) Start(life context.Context) (wait func()) {
 	q.client.OrderUpdates(q)
 	stopWatching := q.client.OnLeaseEnd(func(l *client.Lease, _ bool) {
 		if l.Exclusive() {
 			_ = q.DrainPatiently(life) // It fails only if the mount has ended.
 		}
-		leaseEnds()
 	})
 	var running sync.WaitGroup
 	running.Go(func() { q.run(life) })
