@@ -256,7 +256,7 @@ remount() {
 # counters prints what a Forkguard mount nearby has counted so far.
 counters() {
   [ -z "${monitor[$1]:-}" ] || curl -s --noproxy '*' "http://${monitor[$1]}/metrics" |
-    sed -nE 's/^forkguard_(client_)?(round_trips|seals|syncs)_total /\2 /p' || true
+    sed -nE 's/^forkguard_(client_)?(round_trips|seals|syncs)_total /\2 /p; s/^forkguard_client_stage_seconds_sum.stage="(save|save_servers|read|sync)". /\1_s /p' || true
 }
 
 # row NAME PREPARE COMMAND times a command in each system's directory. With
@@ -278,7 +278,7 @@ row() {
       124) began=0 ;; # from timeout
       *) echo "$system failed at: $1" >&2 && exit 1 ;;
     esac
-    counted=$(paste <(echo "$before") <(counters "$system") | awk 'NF == 4 { printf "%s %d ", $1, $4 - $2 }')
+    counted=$(paste <(echo "$before") <(counters "$system") | awk 'NF == 4 { printf "%s %.4g ", $1, $4 - $2 }')
     awk -v OFS='\t' "BEGIN { print \"$1\", \"$system\", ($ended - $began) / (${unit:-1}), \"$counted\" }" | tee -a "$top/results" >&2
   done
 }
