@@ -168,6 +168,10 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [an-open-shows-every-save-or-fails](an-open-shows-every-save-or-fails.md): an unsaved draft beside another machine's save.
 - [an-edit-is-dated-by-a-read](an-edit-is-dated-by-a-read.md): edits and mapped pages whose programs take turns by any lock.
 - [locks-that-are-kept](locks-that-are-kept.md): a busy lock takes its whole file until another owner asks.
+- [splitting-the-mount](splitting-the-mount.md): a file system that knows no FUSE, in ten parts.
+- [what-bounds-a-default-mount](what-bounds-a-default-mount.md): why no update can go, and where the time of each does.
+- [write-back-that-others-can-rely-on](write-back-that-others-can-rely-on.md): readers recall the lease, and a tag spares the log its sync.
+- [names-in-the-kernel](names-in-the-kernel.md): directories under `--stale`, and why not by default.
 - [outsiders-only-read](outsiders-only-read.md): callers from outside the mount's PID namespace.
 - [refusing-mistyped-exclusions](refusing-mistyped-exclusions.md): patterns that cannot mean what they say.
 

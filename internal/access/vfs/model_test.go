@@ -23,7 +23,7 @@ var (
 	turnsRuns = flag.Uint64("turns-runs", 4, "how many seeds it tries")
 )
 
-// Two machines take turns at one file, through descriptors of any age, and with no kernel. The second defers its changes.
+// Two machines take turns at one file, through descriptors of any age, and with no kernel. The second has Writeback.
 // After each turn a third client reads the file. It must hold what a local disk would, or be unchanged if the turn
 // has failed. Only a turn that edits an old version under no lock may fail.
 func TestTurnsAgainstAModel(t *testing.T) {

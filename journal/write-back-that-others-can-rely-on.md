@@ -1,0 +1,25 @@
+# Write-back that others can rely on
+
+Date: 2027-01-10. Status: current.
+
+## Readers
+
+**Problem.** Only a writer recalled an exclusive lease. A reader on another machine missed whatever was still queued.
+
+| option | |
+| --- | --- |
+| The reader asks for the leases along its path, and waits | Verified, but every read of every user pays for a second proof. Not built |
+| The node keeps the read back in its session | The holder's saves may need that session's vouch, and two holders that read each other's trees would wait for each other. Not built |
+| **The node recalls the lease, and declines the read for a moment** | Chosen. It keeps no state, and devices already repeat a declined read |
+
+This rests on honest nodes, like all recalls. A hostile one can show only what was saved, which is what it did before.
+
+**What is left.** A node looks at its own newest state when the read arrives. If it has yet to apply the lease's grant, which its holder has already learnt from another node, that read recalls nothing.
+Closing that takes a second look when the read's ticket is ordered.
+
+## The third sync
+
+**Problem.** The queue synced its log before each update, to record which changes that had. Otherwise a power cut would have them sent twice, and an append arrive twice.
+
+The device's journal already has the update's tag on disk before the update leaves. So the tag now names the batch: 22 bits for the queue's run, 32 for the first serial, and 10 for the span.
+The log is still synced when it is opened, after changes have been given up out of turn, and during a replay. With the tag ignored, the test of a power cut gets `123123` for `123`.
