@@ -20,7 +20,7 @@ import (
 
 var (
 	turnsSeed = flag.Uint64("turns-seed", 1, "the first seed of TestTurnsAgainstAModel")
-	turnsRuns = flag.Uint64("turns-runs", 4, "how many seeds it tries")
+	turnsRuns = flag.Uint64("turns-runs", 8, "how many seeds it tries")
 )
 
 // Two machines take turns at one file, through descriptors of any age, and with no kernel. The second has Writeback.
