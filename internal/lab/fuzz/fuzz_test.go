@@ -55,6 +55,8 @@ func fill(v reflect.Value, r *rand.Rand) {
 		switch p := v.Addr().Interface().(type) {
 		case *format.Frontier:
 			p.Size = 1<<len(p.Peaks) - 1
+		case *format.Header:
+			p.Listing = p.Listing && p.Lag == 0
 		case *format.Checkpoint:
 			p.Header.Number = p.Before.Size
 		case *format.InclusionProof:

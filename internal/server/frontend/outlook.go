@@ -7,9 +7,6 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger/reply"
 )
 
-// No read is answered from a state that another has followed for this long. It could expire too soon afterwards.
-const outdatedAfter = time.Minute
-
 // An outlook is all that a session must know of the history to decide on a reply. It never changes once it is published.
 type outlook struct {
 	tip         *epoch.Epoch
@@ -25,7 +22,11 @@ func (f *Frontend) publishTip(horizon uint64, now time.Time) {
 	v := &outlook{tip: f.tip, vouched: f.vouchers.vouched, due: f.vouchers.due, horizon: horizon}
 	v.policySince = f.tip.State.Policy.LastAmendedIn() + 1
 	f.sizes.Observe(f.tip.Size(), now)
-	v.oldestShown = max(v.policySince, horizon, f.sizes.Aged(outdatedAfter, now))
+	v.oldestShown = f.tip.Size() // while it starts or catches up, its epochs may have been made long ago
+	if last := f.outlook.Load(); last != nil && f.isCurrent.Load() {
+		aged := f.sizes.Aged(epoch.ShownFor(f.tip.State.Policy.Retention()), now)
+		v.oldestShown = max(last.oldestShown, v.policySince, horizon, aged)
+	}
 	f.outlook.Store(v)
 }
 

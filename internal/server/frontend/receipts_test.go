@@ -34,6 +34,7 @@ func newBusyScene(t *testing.T, roundTrip time.Duration) *scene {
 	c.server = c.users.Server()
 	t.Cleanup(func() { c.server.Close() })
 	c.Frontend = newStopped(Config{Ledger: c.server.Ledger, Log: c, Broadcast: func(PeerMsg) {}})
+	c.isCurrent.Store(true)
 	for device := range format.DeviceID(6) {
 		s := c.sessionOf(format.UserID(device))
 		s.device = device
@@ -125,7 +126,7 @@ func TestASaveThatIsSentAgainGetsAnotherTicket(t *testing.T) {
 	})
 }
 
-// Its epoch may be used to look at it again, for about a period of retention.
+// Its epoch may be used to look at it again, for a period of retention.
 func TestNoReadIsAnsweredFromAStateThatWasLeftLongAgo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBusyScene(t, 0)
@@ -133,9 +134,13 @@ func TestNoReadIsAnsweredFromAStateThatWasLeftLongAgo(t *testing.T) {
 		if c.read(3).neededSize() >= old {
 			t.Fatal("a read waits for an empty epoch")
 		}
-		time.Sleep(outdatedAfter)
+		time.Sleep(epoch.ShownFor(c.tip.State.Policy.Retention()))
 		if s := c.read(4); s.neededSize() < old {
 			t.Errorf("a read may be answered from size %d, and %d is old", s.neededSize(), old)
+		}
+		c.isCurrent.Store(false)
+		if s := c.read(2); s.neededSize() < c.tip.Size() {
+			t.Error("a node that is catching up takes its last epochs for new")
 		}
 	})
 }

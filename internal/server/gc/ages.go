@@ -81,9 +81,10 @@ func (r *ageRecord) add(head format.Head, spacing time.Duration) {
 	r.samples = append(r.samples, sample{head, r.running})
 }
 
-// Old returns the largest size of the history that this node saw at least age ago,
-// or 0. A head of another history, as after a rollback, dates nothing.
-func (t *AgeTracker) Old(age time.Duration) uint64 {
+// Old returns the largest size of the history whose earlier states stopped answering reads at
+// least a period ago, or 0. A head of another history, as after a rollback, dates nothing.
+func (t *AgeTracker) Old(retention time.Duration) uint64 {
+	age := retention + epoch.ShownFor(retention)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, s := range slices.Backward(t.record.samples) {

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -12,7 +13,7 @@ import (
 // so all nodes count the same ones, and no node's clock decides alone.
 type AgeVote struct {
 	Node format.NodeID
-	// Old is a size of the history that the node saw a whole retention period ago,
+	// Old is a size of the history that the node saw a whole retention period ago, and ShownFor more,
 	// measured in the time that it has been running since.
 	Old uint64
 	// Date is the node's calendar when it voted, in Unix nanoseconds.
@@ -72,4 +73,13 @@ func (a *AgeVotes) Agreed(p *state.Policy) (old uint64, date int64) {
 	slices.Sort(dates)
 	median := (len(sizes) - 1) / 2
 	return sizes[median], dates[median]
+}
+
+// ShownFor returns for how long a state may still answer reads once another has followed it. Its period
+// of retention begins only then, so that the epoch in an answer can be looked at for a whole period.
+func ShownFor(retention time.Duration) time.Duration {
+	if retention == 0 {
+		return time.Minute
+	}
+	return min(retention/8, time.Minute)
 }
