@@ -12,6 +12,7 @@ Read these first, in this order.
 | What to speed up follows from an account of a run at full size | [where-the-time-goes](where-the-time-goes.md) |
 | A device's replies form one chain, so many operations can be in flight | [replies-form-one-chain](replies-form-one-chain.md) |
 | Each result is pinned in the history, so that notes prove any fork | [pins](pins.md) |
+| A read waits only for the epochs that touch its path, so a save takes one epoch | [touch-lists](touch-lists.md) |
 | Other users' devices replay each epoch and vouch for it | [choosing-vouchers](choosing-vouchers.md) |
 | Busy devices check vouchers at random | [spot-checks](spot-checks.md) |
 | In a protected directory, the writer signs the contents | [protected-directories](protected-directories.md) |
@@ -51,7 +52,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [dating-a-link](dating-a-link.md): why servers cannot hide an update there and show it later.
 - [outdated-keys](outdated-keys.md): keeping a void update from those who could decrypt it.
 - [modelling-pins](modelling-pins.md): 42 rules, each shown to be needed.
-- [pins-at-the-nodes](pins-at-the-nodes.md): tickets, bases and the pace of epochs.
+- [pins-at-the-nodes](pins-at-the-nodes.md): tickets, bases (since replaced) and the pace of epochs.
 - [pins-on-the-client](pins-on-the-client.md): what a result waits for, and what bounds a client's CPU.
 - [the-parts-of-a-device](the-parts-of-a-device.md): splitting one type by job.
 - [telling-versions](telling-versions.md): a service that never changes.

@@ -1,6 +1,6 @@
 # Pins at the nodes: who proposes a save's ticket, and how many epochs to make
 
-Date: 2027-01-08. Status: current. [pins.md](pins.md) has the protocol.
+Date: 2027-01-08. Status: current, but [touch lists](touch-lists.md) have replaced bases and second tickets. [pins.md](pins.md) has the protocol.
 
 **The problem.** Pins take the seal out of a read. They leave the nodes to choose bases, to keep the owners of each pin through every way in which
 a ledger can be made, and to pay for a summary of every epoch to every device at work.

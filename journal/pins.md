@@ -1,6 +1,6 @@
 # Pins: every fork is proved, and no result waits for a seal
 
-Date: 2027-01-08. Status: current. It replaces [quick reads](quick-reads.md) and [sealing first](sealing-first.md).
+Date: 2027-01-08. Status: current, but [touch lists](touch-lists.md) have replaced bases. It replaces [quick reads](quick-reads.md) and [sealing first](sealing-first.md).
 
 ## The problem
 
