@@ -120,6 +120,9 @@ func (r *run) listDir(ctx context.Context, dir *plan.Entry, prefix string, info 
 	if err != nil && !errors.Is(err, client.ErrUnprotected) {
 		return err
 	}
+	if err := r.notePrivate(ctx, name); err != nil {
+		return err
+	}
 	if err == nil && listing.Unnamed > 0 {
 		err = fmt.Errorf("%s has %d entries whose names this device cannot read, so nothing is deleted there", name, listing.Unnamed)
 	}

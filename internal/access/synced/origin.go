@@ -45,6 +45,7 @@ func (r *run) adoptRecord(local *scanned) error {
 	isSameLock := here.lock == known.origin.lock || here.lockTime == known.origin.lockTime && here.lockTime != 0
 	switch {
 	case known.isNew, r.Anew:
+		clear(known.private)
 	case err != nil:
 		return err
 	case known.path != r.top:

@@ -34,6 +34,7 @@ type record struct {
 	generation uint32
 	origin     origin
 	memos      memos
+	private    map[string]bool // see private.go
 	top        *plan.Entry
 	swaps      map[string]*swap // by slot, for as long as they may have files in the corner
 
@@ -63,7 +64,7 @@ func (r *run) readRecord() error {
 	if err != nil {
 		return err
 	}
-	r.record = &record{root: r.root, box: box, memos: r.memos(), isNew: true, swaps: map[string]*swap{}, touched: map[string]bool{}}
+	r.record = &record{root: r.root, box: box, memos: r.memos(), isNew: true, private: map[string]bool{}, swaps: map[string]*swap{}, touched: map[string]bool{}}
 	var data []byte
 	if r.root != nil {
 		if data, err = r.root.ReadFile(recordFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -115,6 +116,9 @@ func (r *record) decode(d *decoder) {
 	for range d.number() {
 		s := d.swap()
 		r.swaps[s.slot] = s
+	}
+	for range d.number() {
+		r.private[d.text()] = true
 	}
 	r.top = new(plan.Entry)
 	d.entry(r.top)
@@ -177,6 +181,13 @@ func (r *record) set(name string, e *plan.Entry, agreed plan.Pair) {
 	r.reach(name)
 	e.Agree(agreed)
 	r.isDirty = true
+}
+
+func (r *record) addPrivate(dir string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.isDirty = r.isDirty || !r.private[dir]
+	r.private[dir] = true
 }
 
 // renew keeps an old version in the corner from being read again for as long as it has a Mark.
@@ -303,6 +314,10 @@ func (r *record) save() error {
 	whole.number(uint64(len(r.swaps)))
 	for _, s := range r.swaps {
 		whole.swap(s)
+	}
+	whole.number(uint64(len(r.private)))
+	for dir := range r.private {
+		whole.text(dir)
 	}
 	whole.entry(r.top)
 	r.close()

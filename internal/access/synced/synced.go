@@ -282,6 +282,9 @@ func (r *run) begin(ctx context.Context) (local *scanned, err error) {
 	if err := r.adoptRecord(local); err != nil {
 		return nil, err
 	}
+	if err := r.checkStillPrivate(ctx); err != nil {
+		return nil, err
+	}
 	switch {
 	case isAbsent && r.root == nil:
 		return nil, fmt.Errorf("neither %s nor %s exists", r.dir, r.top)
@@ -338,6 +341,9 @@ func (r *run) look(ctx context.Context, local *scanned) ([]plan.Step, error) {
 		}
 		if ctx.Err() != nil { // Some directories were not read.
 			return nil, errEnded
+		}
+		if err := r.checkPrivateStays(ctx, top, ""); err != nil {
+			return nil, err
 		}
 		steps := plan.Steps(top)
 		before := len(wasMissing)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A restore loses a private directory and its rule. Bob's sync must leave its files until the rule is back, as "recover --save-again" does.
 # CONTROL=1: the rule is set again first.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $T/backup >/dev/null || exit 2; }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # In his synced folder, Bob renames a directory that has a private one inside. A mount and mv refuse that. His sync may not
 # copy the private files to where everybody can read them. CONTROL=1: he tries it with mv.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 as alice mkdir -p /team/app/keys && as alice rule set /team/app/keys --readers alice,bob || exit 2

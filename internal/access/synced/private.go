@@ -1,0 +1,83 @@
+package synced
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/access/synced/plan"
+)
+
+// A local folder does not show who may read it. So a sync stops where it would take a private directory's files
+// for new ones of an open directory. The record has the saved paths of the private directories, and keeps them when it forgets the rest.
+
+// isPrivate reports whether a saved path is that of a directory with readers of its own. It asks no server.
+func (r *run) isPrivate(ctx context.Context, dir string) (bool, error) {
+	outside, err := r.client.ZoneOf(ctx, dir)
+	if err != nil {
+		return false, err
+	}
+	inside, err := r.client.ZoneOf(ctx, path.Join(dir, "_"))
+	return inside != outside, err
+}
+
+// notePrivate is told of each directory that is listed. For the top it looks at those above too.
+func (r *run) notePrivate(ctx context.Context, dir string) error {
+	for isTop := dir == r.top; dir != "/"; dir = path.Dir(dir) {
+		isPrivate, err := r.isPrivate(ctx, dir)
+		if isPrivate {
+			r.record.addPrivate(dir)
+		}
+		if err != nil || !isTop {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkStillPrivate fails if the folder has a directory whose rule is gone, as after servers have gone back to a backup.
+func (r *run) checkStillPrivate(ctx context.Context) error {
+	for dir := range r.record.private {
+		isPrivate, err := r.isPrivate(ctx, dir)
+		if isPrivate || err != nil { // A device that may not look there cannot save there.
+			continue
+		}
+		name, isBelow := strings.CutPrefix(dir, strings.TrimSuffix(r.top, "/")+"/")
+		if _, err := r.root.Lstat(name); isBelow && err != nil {
+			delete(r.record.private, dir)
+			r.record.isDirty = true
+		} else if !isBelow || !r.isExcluded(name) {
+			return fmt.Errorf("%s had readers of its own, and has none now, so nothing was changed: "+
+				"have an administrator set its rule again, or give --anew to let others read it", dir)
+		}
+	}
+	return nil
+}
+
+func (r *run) isExcluded(dir string) bool {
+	return dir != "." && (r.Exclude.Match(dir, true) || r.isExcluded(path.Dir(dir)))
+}
+
+// checkPrivateStays fails if a private directory has left its place here. It cannot move there, so its files would be saved anew, for other readers.
+func (r *run) checkPrivateStays(ctx context.Context, dir *plan.Entry, prefix string) error {
+	for _, e := range dir.Children {
+		local := e.Now[plan.Local].Kind
+		if e.Agreed[plan.Saved].Kind != plan.Dir || e.Now[plan.Saved].Kind != plan.Dir || local == plan.Excluded || local == plan.Unknown {
+			continue
+		}
+		name := prefix + e.Name
+		if local != plan.Dir {
+			if isPrivate, err := r.isPrivate(ctx, r.remote(name)); err != nil {
+				return err
+			} else if isPrivate {
+				return fmt.Errorf("%s is gone, but %s has readers of its own and cannot be moved or removed, so nothing was changed: "+
+					"move it back, or delete its files everywhere in the folder and exclude it", r.local(name), r.remote(name))
+			}
+		}
+		if err := r.checkPrivateStays(ctx, e, name+"/"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
