@@ -2,11 +2,9 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -15,13 +13,12 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/buildcache"
-	"forkguard.dev/forkguard/internal/access/localhttp"
 )
 
 const minSecret = 16
 
 func newCacheServe(a *app) *cobra.Command {
-	var listen, secretFile, secret string
+	var port guardedPort
 	var stale time.Duration
 	cmd := &cobra.Command{
 		Use:   "serve PATH",
@@ -38,33 +35,21 @@ programs of this account on this machine, and no web page. Others need its secre
 			if stale < 0 || stale > buildcache.MaxStale {
 				return usagef("--stale must be from 0 to %v", buildcache.MaxStale)
 			}
-			if a.guest != nil && a.guest.foreign {
-				return errors.New("the process that holds this home would serve the cache, and that is in another account or container: use a home of its own")
-			}
-			if a.hosted == nil { // The file may be a pipe, or be gone by the time of a move.
-				if secret, err = a.readSecret(secretFile); err != nil {
-					return err
-				}
-				a.args = slices.Insert(a.args, 0, "--guest-secret="+secret)
-			}
-			release, err := a.keepPort(listen)
+			release, err := port.keep(a, "serve the cache")
 			if err != nil {
-				return fmt.Errorf("--listen: %w; give a free HOST:PORT of this machine", err)
+				return err
 			}
 			defer release()
 			promises := buildcache.NewPromises(a.move.brought, a.move.guest.Luggage)
 			a.move.luggage = promises
 			return a.stayAndMove(cmd, func(serving context.Context, c *client.Client) error {
 				return a.withCache(dir, stale, promises, func(_ context.Context, store *buildcache.Store) error {
-					return a.serveHTTP(serving, store, secret)
+					return a.serveHTTP(serving, store, &port)
 				})(cmd.Context(), c) // What it has taken is saved before it gives way.
 			})
 		},
 	}
-	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `HOST:PORT` to serve on; another account can take a fixed port first")
-	cmd.Flags().StringVar(&secretFile, "secret-file", "", "admit other accounts and machines that send the secret in this `file`")
-	cmd.Flags().StringVar(&secret, "guest-secret", "", "how a guest tells its host what readSecret found")
-	cmd.Flags().MarkHidden("guest-secret")
+	port.addTo(cmd)
 	// --stale saves each hit its lookup, which can halve a warm build's time. It is off because an entry that was
 	// removed as bad is then still served for a while. Turn it on far from the servers, for a cache that is written all
 	// the time; a quiet one gets the same from a lease. See journal/build-caches.md.
@@ -89,15 +74,10 @@ func (a *app) readSecret(file string) (string, error) {
 	return secret, err
 }
 
-func (a *app) serveHTTP(ctx context.Context, store *buildcache.Store, secret string) error {
-	listener, err := a.listenAtKeptPort()
+func (a *app) serveHTTP(ctx context.Context, store *buildcache.Store, port *guardedPort) error {
+	server, err := port.server(a)
 	if err != nil {
 		return err
-	}
-	random, isNew := a.keptSecret()
-	server := localhttp.NewServer(listener, secret, random)
-	if isNew {
-		fmt.Fprintln(a.stdout, server.URL())
 	}
 	ctx, stop := context.WithCancel(ctx)
 	var checking sync.WaitGroup

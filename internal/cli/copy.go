@@ -282,7 +282,7 @@ func (a *app) get(ctx context.Context, c *client.Client, arg, local string, recu
 	if err != nil {
 		return err
 	}
-	file, err := tree.OpenFile(ctx, name)                                     // a small one comes with its entry
+	file, name, err := a.openFile(ctx, c, tree, name)                         // a small one comes with its entry
 	if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrIsDir) { // no regular file
 		var info client.Info
 		info, err = tree.Stat(ctx, name)
@@ -336,7 +336,7 @@ func (a *app) cat(cmd *cobra.Command, names []string, offset, length int64) erro
 			if err != nil {
 				return err
 			}
-			file, err := tree.OpenFile(ctx, name)
+			file, _, err := a.openFile(ctx, c, tree, name)
 			if err != nil {
 				return err
 			}

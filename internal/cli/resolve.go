@@ -2,19 +2,15 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"io/fs"
+	"errors"
 	"path"
-	"strings"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/links"
 )
 
 // A path that ends in a slash names a directory, as it does to the kernel. Commands that read follow
-// the symlinks in it. Others refuse it unless it is a directory's. Without that slash none is followed.
-
-// maxFollowed is how many symlinks Linux follows for one path.
-const maxFollowed = 40
+// the symlinks in it. Others refuse it unless it is a directory's. Without that slash, only cat and get of a file follow any.
 
 // resolve returns the path in t that an argument names.
 func (a *app) resolve(ctx context.Context, c *client.Client, t tree, arg string) (string, error) {
@@ -25,51 +21,35 @@ func (a *app) resolve(ctx context.Context, c *client.Client, t tree, arg string)
 	if info, err := t.Stat(ctx, name); err == nil && info.IsDir() {
 		return name, nil
 	}
-	at, rest := "/", name // at holds no symlink
-	var links []string
-	for rest != "" {
-		var part string
-		part, rest, _ = strings.Cut(rest, "/")
-		next := path.Join(at, part)
-		if part == ".." && at == "/" {
-			return "", fmt.Errorf("%s/ leads out of the file system", name)
-		}
-		info, err := t.Stat(ctx, next)
-		a.dog.feed()
-		switch {
-		case err != nil:
-			return "", err
-		case info.IsDir():
-			at = next
-		case info.Mode.Type() != fs.ModeSymlink:
-			return "", &client.Error{Op: "open", Path: name + "/", Kind: client.ErrNotDir}
-		case path.IsAbs(info.Target):
-			return "", fmt.Errorf("%s/ leads out of the file system, to %s", name, info.Target)
-		case len(links) == maxFollowed:
-			return "", fmt.Errorf("%s/ leads through too many symlinks", name)
-		default:
-			links = append(links, next)
-			rest = info.Target + "/" + rest
-		}
+	stat := func(ctx context.Context, name string) (client.Info, error) {
+		defer a.dog.feed()
+		return t.Stat(ctx, name)
 	}
-	return at, checkExposure(ctx, c, links, at)
+	at, info, err := links.Follow(ctx, c, stat, "/", name+"/")
+	if err == nil && !info.IsDir() {
+		err = &client.Error{Op: "open", Path: name + "/", Kind: client.ErrNotDir}
+	}
+	return at, err
 }
 
-// checkExposure keeps a link's writer from having somebody else fetch what only she may read.
-func checkExposure(ctx context.Context, c *client.Client, links []string, target string) error {
-	rules, err := c.Rules(ctx)
-	for _, rule := range rules {
-		isReached := rule.Readers != nil && (isWithin(target, rule.Path) || isWithin(rule.Path, target))
-		for _, link := range links {
-			if isReached && !isWithin(link, rule.Path) {
-				return fmt.Errorf("%s leads to %s, and %s has readers of its own: name that place yourself", link, target, rule.Path)
-			}
-		}
+// openFile returns the file at a path in t, and that path. It follows the symlinks among the directories above, as [app.resolve] does.
+func (a *app) openFile(ctx context.Context, c *client.Client, t tree, name string) (*client.File, string, error) {
+	file, err := t.OpenFile(ctx, name)
+	if !errors.Is(err, client.ErrNotDir) {
+		return file, name, err
 	}
-	return err
+	dir, unresolved := a.resolve(ctx, c, t, path.Dir(name)+"/")
+	if errors.Is(unresolved, client.ErrNotDir) {
+		return nil, name, err
+	} else if unresolved != nil {
+		return nil, name, unresolved
+	}
+	name = path.Join(dir, path.Base(name))
+	file, err = t.OpenFile(ctx, name)
+	return file, name, err
 }
 
-func isWithin(name, dir string) bool { return dir == "/" || strings.HasPrefix(name+"/", dir+"/") }
+var isWithin = links.IsWithin
 
 // viewOf returns the view that --at names, and the path in it that an argument does.
 func (a *app) viewOf(ctx context.Context, c *client.Client, arg string) (*client.View, string, error) {

@@ -59,6 +59,11 @@ wine forkguard.exe sync --watch w /team 2>watching &
 for i in $(seq 5); do echo "$i" >"w/new$i"; soon "./forkguard --home c/users/alice cat /team/new$i"; done
 wineserver -k; wait
 
+wine forkguard.exe gateway /team --write >url &
+soon "test -s url"
+curl -fsS --noproxy '*' -T a/tool "$(cat url)/sent"; curl -fsS --noproxy '*' "$(cat url)/big" | cmp - a/big; alice cat /team/sent | cmp - a/tool
+wineserver -k; wait
+
 wendy note | alice compare -
 ./forkguard dev attack c fork alice wendy
 echo fork | alice put - /team/forked; wendy mkdir /other

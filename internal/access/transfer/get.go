@@ -260,7 +260,7 @@ func (g *getter) getEntry(dir string, siblings *siblings, info *client.Info, may
 // checkName distrusts other users: servers cannot see names, so nothing but
 // the writer's own client has checked them.
 func checkName(dir, name string) error {
-	if name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00") || !isPlainName(name) {
+	if !IsOneName(name) || !isPlainName(name) {
 		return fmt.Errorf("%s holds an entry named %q, which is not safe to create", dir, name)
 	}
 	return nil

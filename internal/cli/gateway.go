@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/gateway"
+)
+
+func init() { register(groupFiles, newGateway) }
+
+func newGateway(a *app) *cobra.Command {
+	var port guardedPort
+	var options gateway.Options
+	cmd := &cobra.Command{
+		Use:   "gateway PATH",
+		Short: "Serve a directory over HTTP and WebDAV, for curl, pip, npm, apt and the like",
+		Long: `Serve the directory PATH until signalled, and print its address. Every answer is fresh
+and verified. Symlinks are followed for as long as they stay inside PATH.
+
+It answers the programs of this account on this machine, and no web page. Others need
+its secret. Nothing can be changed without --write.`,
+		Example:           "  read -r url < <(forkguard gateway /releases) && curl -fO $url/latest/tool.tar.gz",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			top := remote(args[0])
+			if top == "" || slices.Contains(strings.Split(top, "/"), "..") {
+				return usagef("PATH must name a directory, such as /releases")
+			}
+			release, err := port.keep(a, "serve the gateway")
+			if err != nil {
+				return err
+			}
+			defer release()
+			return a.stayAndMove(cmd, func(ctx context.Context, c *client.Client) error {
+				return a.serveGateway(ctx, c, top, &port, options)
+			})
+		},
+	}
+	port.addTo(cmd)
+	cmd.Flags().BoolVar(&options.Writable, "write", false, "let requests save, move and delete files")
+	a.monitorFlag(cmd)
+	return cmd
+}
+
+func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, port *guardedPort, options gateway.Options) error {
+	if !a.move.hasHappened {
+		starting, cancel := context.WithTimeout(ctx, a.timeout)
+		defer cancel()
+		info, err := c.Stat(starting, top)
+		if err == nil && !info.IsDir() {
+			err = &client.Error{Op: "serve", Path: top, Kind: client.ErrNotDir}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	server, err := port.server(a)
+	if err != nil {
+		return err
+	}
+	var saying sync.Mutex
+	options.Patience = a.timeout
+	options.Warn = func(err error) {
+		saying.Lock()
+		defer saying.Unlock()
+		a.say("forkguard: %v", err)
+	}
+	g := gateway.New(c, top, options)
+	err = server.Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer a.move.holdOff()()
+		g.Serve(w, r, server.Prefix(r))
+	}))
+	if alarm := c.Status().Alarm; alarm != nil {
+		return alarm
+	}
+	return err
+}
