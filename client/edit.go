@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -27,7 +28,7 @@ const maxCachedEdit = 8 << 20
 // holes take no room. Those of a small edit are sent with its update.
 // While there is any quota, it sends each block of about 1 MB that it touches.
 func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, error) {
-	return f.rewrite(ctx, path, e, false)
+	return f.rewrite(ctx, path, e, f.client.KnowsOfQuotas())
 }
 
 func (f *File) rewrite(ctx context.Context, path string, e Edit, wholeLeaves bool) (*Content, error) {
@@ -45,7 +46,7 @@ func (f *File) rewrite(ctx context.Context, path string, e Edit, wholeLeaves boo
 			return content.Base{}, err
 		}
 		base := f.base(path, at.zone)
-		base.WholeLeaves = wholeLeaves || c.KnowsOfQuotas()
+		base.WholeLeaves = wholeLeaves
 		return base, nil
 	}
 	alive := c.keepAlive(ctx)
@@ -71,7 +72,11 @@ func (f *File) rewrite(ctx context.Context, path string, e Edit, wholeLeaves boo
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}
-	return &Content{ref: ref, block: block, unsent: unsent, uploadedFor: new(originAt(place.tags))}, nil
+	edited := &Content{ref: ref, block: block, unsent: unsent, uploadedFor: new(originAt(place.tags))}
+	if !wholeLeaves {
+		edited.savedAs = new(atomic.Pointer[Content])
+	}
+	return edited, nil
 }
 
 // Seal is [Client.Upload] for up to 768 KB that waits for no server: the bytes
@@ -102,6 +107,9 @@ func (c *Client) OpenCached(info Info) (f *File, cached bool) {
 // WithContent returns i as it is once n has been written to the file, so that
 // [Client.OpenInfo] can read that version back. Version becomes 0.
 func (i Info) WithContent(n *Content) Info {
+	if n.savedAs != nil {
+		n = cmp.Or(n.savedAs.Load(), n)
+	}
 	i.Size = n.Size()
 	i.Tree = n.ref.Root
 	i.Version = 0

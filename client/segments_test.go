@@ -215,3 +215,24 @@ func testAFileThatWasEditedBeforeAnyQuotaCanBeEditedCopiedAndRestoredUnderOne(t 
 	alice.ok(old.Restore(alice.ctx, "/f", nil))
 	bob.verifies("/f", was)
 }
+
+func TestAnEditIsSavedThoughTheFirstQuotaOvertakesIt(t *testing.T) {
+	faketime.Test(t, testAnEditIsSavedThoughTheFirstQuotaOvertakesIt)
+}
+
+func testAnEditIsSavedThoughTheFirstQuotaOvertakesIt(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	data := []byte(noiseText(1, 3<<20))
+	bob.apply(bob.file("/f", string(data)))
+	clear(data[100<<10 : 300<<10])
+	edit := client.Edit{Size: 3 << 20, Kept: 3 << 20, Written: []client.Extent{{Start: 100 << 10, End: 300 << 10}}, Bytes: bytes.NewReader(data)}
+	old := bob.stat("/f")
+	content, err := bob.OpenInfo(old).Rewrite(bob.ctx, "/f", edit)
+	bob.ok(err)
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 1 << 30}, "alice"))
+	bob.apply(client.Write("/f", content, none))
+	alice.verifies("/f", data)
+	if old.WithContent(content).Tree != alice.stat("/f").Tree {
+		t.Error("its writer does not know the version that was saved")
+	}
+}

@@ -21,21 +21,37 @@ func (f *File) withWholeLeaves(ctx context.Context, path string) (*Content, erro
 	return f.rewrite(ctx, path, Edit{Size: size, Kept: size, Bytes: boundReader{ctx, f}}, true)
 }
 
-// countable returns changes whose copies of stored files the nodes will take, though there is a quota.
+// mayBeSliced reports whether a change writes a copy of a stored file, or an edit that was made while no quota was known.
+func mayBeSliced(h Change) bool {
+	return h.content.ref.Levels > 1 && (h.content.uploadedFor == nil || h.content.savedAs != nil)
+}
+
+// mayHaveMetFirstQuota is asked about an update that was void, and was made while no quota was known.
+func (c *Client) mayHaveMetFirstQuota(ctx context.Context, changes []Change) bool {
+	if !slices.ContainsFunc(changes, mayBeSliced) {
+		return false
+	}
+	policy, err := c.freshPolicy(ctx)
+	return err == nil && policy.HasQuotas()
+}
+
+// countable returns changes whose files the nodes will take, though there is a quota.
 // A file that cannot be read is left for them to judge.
 func (c *Client) countable(ctx context.Context, changes []Change) []Change {
-	isCopy := func(h Change) bool { return h.content.ref.Levels > 1 && h.content.uploadedFor == nil }
-	if !slices.ContainsFunc(changes, isCopy) || !c.KnowsOfQuotas() {
+	if !slices.ContainsFunc(changes, mayBeSliced) || !c.KnowsOfQuotas() {
 		return changes
 	}
 	changes = slices.Clone(changes)
 	for i, h := range changes {
-		if !isCopy(h) {
+		if !mayBeSliced(h) {
 			continue
 		}
-		file := c.OpenInfo(Info{Name: h.path}.WithContent(&h.content))
+		file := c.OpenInfo(Info{Name: h.path, Size: h.content.Size(), ref: h.content.ref, unsent: h.content.unsent})
 		if whole, _ := file.withWholeLeaves(ctx, h.path); whole != nil {
 			changes[i].content = *whole
+			if h.content.savedAs != nil {
+				h.content.savedAs.Store(whole)
+			}
 		}
 	}
 	return changes

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bob has edited a large file through his mount, and has yet to close it. Alice sets the first quota, on another directory.
 # His edit must be saved. CONTROL=1: the quota comes before he opens the file.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 as alice user vouch bob no >/dev/null || exit 2 # or his mount would hear of the quota by vouching for it
 as alice mkdir /other && head -c 3M /dev/urandom | as alice put - /f || exit 2
