@@ -78,6 +78,7 @@ func (ls *leaser) observeRead(q *format.Query, f *state.Answer, now time.Time) {
 	if isDir && len(f.AncestorHashes) == len(q.Path) {
 		deepest++
 	}
+	deepest = min(deepest, format.MaxLeaseDepth)
 	keys := make([]uint64, 1, 32) // by depth
 	for depth := range deepest {
 		keys = append(keys, q.Path[depth].Below(keys[depth]))

@@ -52,6 +52,7 @@ func (ls *leaser) holdsUpTooMany(path format.Path, now time.Time) bool {
 // observeWalk counts a walker's answer that no lease covered, and may ask for one.
 func (ls *leaser) observeWalk(q *format.Query, f *state.Answer, now time.Time) {
 	dir := ls.walkedDir(q, f)
+	dir = dir[:min(len(dir), format.MaxLeaseDepth)]
 	if len(dir) == 0 {
 		return
 	}
