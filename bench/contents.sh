@@ -18,7 +18,7 @@ work=$(mktemp -d)
 export no_proxy=127.0.0.1
 finish() {
   ! mountpoint -q "$work/mnt" || umount -l "$work/mnt"
-  jobs -p | xargs -r kill
+  jobs -p | xargs -r kill 2>/dev/null || true
   wait
   "$forkguard" dev down "$work/cluster" &>/dev/null || true
   chmod -R u+w "$work"
