@@ -43,6 +43,9 @@ Second tickets are not quite gone. A save that is sent again needs one, and so d
 
 The [model](../model/README.md#touch-lists) has a counter-example for the first two.
 
+Of four mutants in `verify`, the simulator's usual seeds find two: a reader that ignores the lists, and one that refuses vouches but believes lists. A list that is withheld, and an old one that is altered,
+are found only by the tests in `verify`. The campaign's attacks are all rejected, but it cannot show a reader that ignores lists, since its victims are on a fork anyway.
+
 ## What it gains by itself
 
 `721d4d8a` against its parent, in turn, on one machine of 32 virtual cores with five nodes. Each case is one saved trace of `--generate peak --duration 8s --max-gb 0.4 --seed 9917`, with no warm-up.
