@@ -34,7 +34,12 @@ type specification struct {
 
 // apply has the ledger apply an entry, and holds each epoch against its own. The costs decide where epochs end.
 func (s *specification) apply(items []epoch.Item) {
+	unplaced := 0
+	for i := range items {
+		unplaced += len(items[i].Entries)
+	}
 	for _, e := range s.ledger.Writer.Apply(s.ledger.History.Tip().Size(), items) {
+		unplaced -= len(e.Counted)
 		var w merkle.Walk
 		b := s.state.Begin(&w, &s.header, func() format.Head { return s.ledger.History.Head(e.Header.Number) })
 		for i := range e.Counted {
@@ -50,6 +55,9 @@ func (s *specification) apply(items []epoch.Item) {
 		}
 		s.state = b.State
 		s.replays = append(s.replays, *fx.Must(s.ledger.Past.Replay(e.Header.Number)))
+	}
+	if unplaced != 0 {
+		s.t.Fatalf("%d structures were left out", unplaced)
 	}
 }
 

@@ -45,7 +45,7 @@ const (
 // newMix applies what the traffic needs: a token, and quotas on a directory and a user.
 func newMix(l *ledger.Ledger, team *fx.Team, r *rand.Rand, file func() format.Path, limited format.Path, apply func([]epoch.Item)) *mix {
 	m := &mix{Rand: r, ledger: l, team: team, file: file, last: map[format.DeviceID]lastStructure{}, isSigned: true, clock: 1.8e18}
-	grant := team.Token(format.TokenGrant{Name: "builds", Dirs: []format.Path{nil}, Expires: 1 << 40})
+	grant := team.Token(format.TokenGrant{Name: "builds", Dirs: []format.Path{nil}, Expires: uint64(m.clock/int64(time.Second)) + format.MaxTokenLife/2})
 	m.job = team.Job(grant, "job")
 	if policy := l.History.Tip().State.Policy; !policy.HasQuotas() {
 		quotas := []format.Quota{
@@ -55,8 +55,8 @@ func newMix(l *ledger.Ledger, team *fx.Team, r *rand.Rand, file func() format.Pa
 		amendment := format.Structure{Op: format.OpAmend, Amendment: team.Amendment(policy, 0, format.Edits{Quotas: quotas})}
 		apply([]epoch.Item{{Entries: []epoch.Entry{m.count(0, fx.CreateToken(policy, grant)), m.count(0, amendment)}}})
 	}
-	if !l.History.Tip().State.Policy.HasQuotas() {
-		panic("the quotas were refused")
+	if tip := l.History.Tip(); !tip.State.Policy.HasQuotas() || tip.CheckToken(grant, 0) != nil {
+		panic("the quotas or the token were refused")
 	}
 	return m
 }
