@@ -30,6 +30,7 @@ Read these first, in this order.
 | One fair scheduler shares a node among users | [one-fair-scheduler](one-fair-scheduler.md) |
 | The tree's history is stored as layers | [layers-on-disk](layers-on-disk.md) |
 | Every node has the whole tree, mostly in pages on disk | [paging-the-tree](paging-the-tree.md) |
+| One goroutine decides what updates do, and lanes do the rest | [applying-in-lanes](applying-in-lanes.md) |
 | Old history moves into ordinary blocks | [history-in-three-copies](history-in-three-copies.md) |
 | A small file travels with its update | [small-files](small-files.md) |
 | Blocks have three copies, on few sets of nodes | [few-copysets](few-copysets.md) |

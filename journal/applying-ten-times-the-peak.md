@@ -1,6 +1,6 @@
 # Applying ten times the peak
 
-Date: 2027-01-08. Status: current.
+Date: 2027-01-08. Status: its figures for the ledger are replaced by [applying-in-lanes](applying-in-lanes.md).
 
 [At twice the peak](ten-times-the-peak.md), applying took 11% of three nodes' CPU, which looked harmless. But that was 38% of one goroutine, so it would be full at five times.
 The ledger had 69% of it, telling the frontend 15%, keeping blocks 9%, and decoding 7%.
