@@ -25,6 +25,7 @@ type Reception struct {
 	inbox   *Inbox
 	conn    *Conn
 	task    *crew.Task
+	later   *crew.Task
 	member  *socket.Member // or nil, and then a goroutine waits for each frame
 	receive func() error
 	outcome chan error // of a member's last frame, or of each frame of another
@@ -90,8 +91,10 @@ func (r *Reception) SetUrgent(isUrgent bool) {
 }
 
 // Serve has receive called for each frame that begins to arrive, one call at a time, until that fails or the connection ends.
-// receive must take the frame. It may block, which holds up other connections only for a moment.
-func (r *Reception) Serve(receive func() error) error {
+// receive must take the frame. It may block, which holds up other connections only for a moment. So may later: see Later.
+func (r *Reception) Serve(receive func() error, later func()) error {
+	r.later = crew.NewTask(later)
+	defer r.inbox.crew.Stop(r.later)
 	defer r.inbox.crew.Stop(r.task)
 	r.receive = receive
 	r.isServed.Store(true)
@@ -101,6 +104,9 @@ func (r *Reception) Serve(receive func() error) error {
 	r.inbox.crew.Wake(r.task)
 	return r.awaitOutcome()
 }
+
+// Later is for receive. It has later called once all else that has been collected has begun.
+func (r *Reception) Later() { r.inbox.crew.Wake(r.later) }
 
 // awaitFrames does for one connection what the set of sockets does for its members.
 func (r *Reception) awaitFrames() error {

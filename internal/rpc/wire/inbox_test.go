@@ -52,7 +52,7 @@ func withMirrors(t *testing.T, test func(*testing.T, *mirror)) {
 					t.Error("the socket is of the other kind")
 				}
 				e.joined <- r
-				e.ended <- r.Serve(func() error { return e.sendBack(c) })
+				e.ended <- r.Serve(func() error { return e.sendBack(c) }, nil)
 			})
 			test(t, e)
 		})
