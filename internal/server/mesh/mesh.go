@@ -24,8 +24,9 @@ const (
 	maxQueued = 256
 	redialIn  = 200 * time.Millisecond
 	// What is not urgent waits until the links have rested this long for each
-	// peer, so a node's writes do not grow with the size of the cluster.
-	batchDelayPerPeer = 150 * time.Microsecond
+	// peer, so a node's writes do not grow with the size of the cluster. A read
+	// of what has just changed may wait that long for its vouches.
+	batchDelayPerPeer = 50 * time.Microsecond
 	// A write that hangs for about this long means a peer that is cut off. A new
 	// connection finds it again sooner than this one's retransmissions would.
 	stuckAfter = time.Second
