@@ -27,6 +27,7 @@ Read these first, in this order.
 | Formats change together, and old epochs replay as they did | [one-plan-for-the-formats](one-plan-for-the-formats.md) |
 | Raft orders everything, with its log in plain files | [raft-log-store](raft-log-store.md) |
 | A restarted node does not trust its own disk | [rejoining-with-an-old-disk](rejoining-with-an-old-disk.md) |
+| A node takes requests on a beat, and answers with few workers | [a-cheap-exchange](a-cheap-exchange.md) |
 | One fair scheduler shares a node among users | [one-fair-scheduler](one-fair-scheduler.md) |
 | The tree's history is stored as layers | [layers-on-disk](layers-on-disk.md) |
 | Every node has the whole tree, mostly in pages on disk | [paging-the-tree](paging-the-tree.md) |

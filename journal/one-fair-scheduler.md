@@ -60,7 +60,7 @@ The first version had three quarters of the time to share, and went by the node 
 so the chosen version charges an update's bulk up to four times while vouchers lag, and shares half of the time. Those two were measured only together. In the simulation each alone left about 290 ms, and both 51.
 
 **The price.** Floods of single files get twice as much as before, and the others wait twice as long beside them. Sharing half and not three quarters changed nothing there, so the node's time is probably not what fills.
-Counting the vouchers' lag for small saves too might mend that. It was not tried, since at the peak that lag is a wait for a CPU, and build machines would be held back for it again.
+Counting the vouchers' lag for small saves too might mend that. [A limit on the saves that await vouches](a-cheap-exchange.md#floods-of-small-saves) came later. The former was not tried here, since at the peak that lag is a wait for a CPU, and build machines would be held back for it again.
 
 ## The peak
 

@@ -1,6 +1,6 @@
 # Where a read and a save wait, and the pace of epochs
 
-Date: 2027-01-08. Status: current.
+Date: 2027-01-08. Status: current, but for [the pace at a light load and for slow vouches](a-cheap-exchange.md#the-pace).
 
 **The problem.** With CPU to spare, 4,000 users [waited 15 and 32 ms](ten-times-the-peak.md) on a network of 2 ms. On one machine they ran out of CPU, and waited for hundreds.
 The aims were p99s of 5 and 10 ms, and 220 µs an operation. **Both are missed.**
