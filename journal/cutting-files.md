@@ -1,5 +1,7 @@
 # Where files are cut
 
+A gear hash has since [replaced the chunker](the-cost-of-bulk.md). The sizes stand.
+
 One client should move a large file at 300 MB/s. Hashing and encrypting leaves spread over all
 cores, but finding the cuts is one loop, and it shares a goroutine with reading the input.
 `go test ./internal/device/content -bench Write` showed that this loop was the limit.
