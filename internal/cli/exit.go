@@ -73,6 +73,9 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 		if cmd.Name() != "status" {
 			a.say("'forkguard cluster status' shows what the nodes are waiting for.")
 		}
+		if errors.Is(err, client.ErrNotCountersigned) {
+			a.say("'forkguard listener list' shows which listeners are down. A job needs them, or other devices that are at work.")
+		}
 		code = exitNoAnswer
 	case errors.Is(err, client.ErrNoDevice), errors.Is(err, client.ErrNotJoined):
 		a.say("forkguard: %v\nJoin a file system with 'forkguard join', or start one with 'forkguard serve' or 'forkguard found'.", err)
