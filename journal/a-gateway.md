@@ -1,0 +1,20 @@
+# A gateway for HTTP and WebDAV
+
+Tools that speak HTTP could not fetch a release. `golang.org/x/net/webdav` has the protocol, but it is written for a local disk:
+
+- It closes a file even if the body was cut short, and checks no `If-Match`.
+- It removes a destination before it knows that the move or the copy will succeed.
+- It calls most errors "not found", and leaves an entry that fails out of a listing.
+
+A file system that saves at each call would inherit all three. Writing the methods again would mean writing locks and XML again. So each request gets a file system that only collects changes and errors,
+and an answer that is held back. The changes are then one update, behind a check of the version that the request's condition named. `GET` does not use the package.
+
+`If-Modified-Since` is ignored. Reproducible builds give all releases one date, and a link that is turned back leads to an older one, so either would give a false 304.
+
+## What was wrong
+
+- An empty `PUT` answered 201 and saved nothing: an empty body has a `WriteTo`, so `io.Copy` never called the file. Only rclone showed that.
+- The package locks a name for the length of every write, so of eight writers two got 423. That lock now ends at once.
+- It ignores the ETags in WebDAV's own `If` header, which litmus showed.
+
+The gateway's speed has not been measured.
