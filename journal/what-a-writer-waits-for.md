@@ -50,7 +50,7 @@ The waste was elsewhere.
 | **10 ms, for directories only, and the lease is released 30 ms after the last** | Chosen. It needs one timestamp, and a busy writer asks a hundred times a second for each directory. |
 
 Requests went from 21,097 to 13,288 for untar, 22,253 to 12,427 for the clone, 22,315 to 8,776 for cargo, and 131,459 to 37,770 for the environment.
-Another machine's save there waits up to 30 ms longer. A timeout can outlast the lease after a sleep or a stall, so it is only for `--writeback` with `--stale`, whose checks then apply.
+Another machine's save there waits up to 30 ms longer. A timeout can outlast the lease after a sleep or a stall, so it is only for `--writeback` with `--stale`, whose checks then apply. It was [later given to `--stale` alone](names-in-the-kernel.md).
 
 ## What is left
 

@@ -23,3 +23,5 @@ Closing that takes a second look when the read's ticket is ordered.
 
 The device's journal already has the update's tag on disk before the update leaves. So the tag now names the batch: 22 bits for the queue's run, 32 for the first serial, and 10 for the span.
 The log is still synced when it is opened, after changes have been given up out of turn, and during a replay. With the tag ignored, the test of a power cut gets `123123` for `123`.
+
+For 100 new files, each with an `fsync`, the mount made 315 syncs at `2f4f95cf`, and makes 212 (one run under `strace`). That is two for each file, as by default.
