@@ -26,18 +26,18 @@ The machines had no counters for instructions or cache misses.
 
 `go test ./internal/lab/bench -run - -bench Exchange` counts the rest, for one user with a home on disk, and three nodes in other processes:
 
-| for one operation, before touch lists | a stat | a save of 1 KB |
+| for one operation, at c6abe756; one run | a stat | a save of 1 KB |
 | --- | ---: | ---: |
-| median wait, µs | 1,400 | 2,360 |
-| CPU, µs | 480 | 1,150 |
-| times that a thread slept | 9.5 | 22 |
-| goroutines started | 0 | 2 |
-| calls to read, to write and to sync | 2, 4, 1 | 2, 10, 2 |
-| signatures made and checked | 0.05, 1 | 2, 2 |
-| allocations, and their KB | 54, 12 | 145, 24 |
-| KB on the network, and to the disk | 2.4, 2.8 | 3.6, 12.7 |
+| median wait, µs | 1,460 | 2,140 |
+| CPU, µs | 460 | 930 |
+| times that a thread slept | 9 | 18 |
+| goroutines started | 0 | 1 |
+| calls to read, to write and to sync | 2, 3, 1 | 2, 10, 2 |
+| signatures made and checked | 0.05, 1 | 2, 1 |
+| allocations, and their KB | 43, 9 | 142, 22 |
+| KB on the network, and to the disk | 1.9, 3.0 | 3.7, 13.1 |
 
-A lone operation takes twice the CPU of one at the peak, probably because every core that it uses is cold, and Go wakes threads that find no work.
+A lone stat takes nearly twice the CPU of an operation at the peak, probably because every core that it uses is cold, and Go wakes threads that find no work.
 
 ## What each change gains
 
@@ -52,8 +52,8 @@ A lone operation takes twice the CPU of one at the peak, probably because every 
 | | p99 of reads, ms | 59, 31, 26 | 22, 43, 25 |
 | **A busy device's journal lasts for seconds** (165b732c) | p99 of writing and syncing 10 KB on a disk, µs | 915, 921, 882 | 576, 499, 494 |
 | and its padding grows with it | | | 387, 355, 373 |
-| **The trail is written only when the window moves** (485e706a) | % of the devices' CPU, with 4,000 users | 4.5 | not measured |
-| **A device does not check its own signature in a replay** (the same) | checks for a lone save | 2 | 1, by the code |
+| **The trail is written only when the window moves** (485e706a) | % of the devices' CPU, with 4,000 users | 4.5 | 0.3 |
+| **A device does not check its own signature in a replay** (the same) | checks for a lone save | 2 | 1 |
 
 The p99s of the peak follow the host's disturbance, and show no gain. None of these gains is the load tool's, which did not change.
 
@@ -86,7 +86,34 @@ Verifying one reply at a time costs it 3 ms at the p99, and not 100. The tail on
 
 ## What stands in the way
 
-With 4,000 users, before touch lists and the last two changes, an operation took 263 µs on devices. Checking signatures was 23% of that, system calls 16%, hashing about 10% and allocation 5%. No other part was over 5%.
-An operation has about half a reply, and each reply needs a socket's write and two reads, a signature's check, some dozens of hashes, two writes and a sync. None of those can go without a promise.
+These ran in turn with 4,000 users. c6abe756 also has touch lists and the nodes' beat, so the gain in the waits is mostly not that of the changes above. The host held up the older program's runs more.
+
+| | 47ab0298 | c6abe756 |
+| --- | --- | --- |
+| reads, median / p99, ms | 38 / 108, 23 / 81, 31 / 101 | 9.8 / 51, 12 / 51, 12 / 50 |
+| saves | 74 / 197, 43 / 138, 58 / 162 | 13 / 65, 15 / 74, 16 / 75 |
+| µs an operation on devices | 259, 264, 265 | 244, 256, 252 |
+| and on nodes | 175, 175, 172 | 170, 176, 171 |
+| syncs of a journal for an operation, which follow the replies | 0.43, 0.50, 0.46 | 0.61, 0.58, 0.58 |
+| a save's bytes beyond its contents | 1,470, 1,550, 1,490 | 1,850, 1,720, 1,830 |
+
+**An exchange costs about a quarter less, and the devices spend that on more exchanges.** So the CPU for an operation fell by only 5%, and the p99s are 0.4 to 0.5 of what they were.
+In an open loop that fills the cores, it will stay so until each read has a reply to itself.
+
+| what is left, in % of the devices' CPU | |
+| --- | ---: |
+| checking signatures: of nodes and vouchers, and in replays and spot checks | 14, 8 |
+| system calls | 12 |
+| SHA-256 | 10 |
+| allocation | 5 |
+| decoding; listings; turning paths into tags | 4, 4, 3 |
+| the scheduler | 2 |
+
+Each reply needs a socket's write and two reads, a signature's check, some dozens of hashes, two writes and a sync. None of those can go without a promise. If the first three rows cost nothing, the devices would still take over half of what they do.
+
+**A lone user's save misses its aim of half of etcd's.** With three nodes and the home in memory, its medians were 2.03, 1.97 and 2.04 ms, and etcd's 1.52, 1.75 and 1.52 (`bench/peers.sh etcd -- --generate solo --nodes 3 --users 1`).
+A lone read that goes to the nodes takes 1.3 ms, which is also the pace of epochs. We did not find where the rest of a save's time goes.
+
+A save's bytes are within the aim of 3 KB at the peak. They grow with the epochs that pass between a device's operations, so they were not within it [on slower or even traffic](the-pace-of-epochs.md#the-pace), which was not run again.
 
 The load tool's devices share one table for each signer, as they did before. A real device that reads a few times a second would seldom have one for a voucher, and would pay about twice as much for that check.
