@@ -39,7 +39,8 @@ Two trials showed what that costs.
 - **A read takes no mutex that epochs or vouches hold.** What a session owes is a type with its own mutex, which decides from an immutable outlook. The sequencer has the one queue, and the panel chooses vouchers. Saves still take the frontend's mutex.
   We did not expect CPU from this, since the mutex was under 1% of the profile, and saw none.
 
-The limits on users moved into package `admit`. `Frontend` and `session` went from 240 methods to about 170.
+The limits on users moved into package `admit`. `Frontend` and `session` went from 240 methods to 173, but the package did not get shorter.
+Of the history only the tip is read without its lock. Proofs still take that.
 
 ## What each change gains
 
@@ -52,7 +53,7 @@ These ran in turn, once each. The host was disturbed, so the starred p99s say li
 | and the beat with its workers (`70be9928`) | 318/322\* | 419 + 439 | 16/25 | 210 + 157 |
 | and the rest, with touch lists, while profiled | 117/133\* | 373 + 428 | 25/27 | 209 + 163 |
 
-So the nodes gain about a tenth. The beat and the workers were not timed apart, nor were the mesh's workers, the tip without its lock, or the split of the mutex.
+So the nodes gain about a tenth. A second round, with three runs of each, was not made. The beat and the workers were not timed apart, nor were the mesh's workers, the tip without its lock, or the split of the mutex.
 **We had guessed a third**, from the trial with fewer threads. But sessions were only 44% of a node's profile at the peak, and 31% at a quarter. The other wake-ups belong to each epoch: about 55 in the cluster, by the code.
 
 ## The pace
@@ -67,6 +68,7 @@ So the pace of a crowd now starts at 1 ms, and reaches 2 ms at 40,000 tickets a 
 | the peak with 4,000 users, half of the excess | 14/19 | 53/73 | 245 + 172 | 1,700 |
 | the same, a sixth | 9.1/12 | 28/42 | 243 + 161 | 1,670 |
 
+These are single runs with the constants set by hand, and the first was profiled. The rule that joins them has not been timed.
 **The price** is that at a light load the nodes spend what the beat has saved. Two later changes are for large clusters, and were not timed: a read's block is looked for only once its item has gone, and vouches that no save awaits are passed on within 2 ms among 40 nodes, not 6.
 
 ## Floods of small saves
@@ -87,7 +89,7 @@ One real run with the rule and touch lists, but the old pace, had 19,300 files a
 
 ## Weighed, and not built
 
-- **Witnesses of hot paths, made once.** Walking the tree and writing the witness are 6.5% of a node at the peak. An epoch has about 20 reads at a node, and devices now keep different states, so few could share. Signatures, tallies' deltas and replays are shared already.
+- **Witnesses of hot paths, made once.** Walking the tree and writing the witness are 6.5% of a node at the peak. An epoch has about 20 reads at a node, and devices now keep different states, so we expect that few could share, but did not count. Signatures, tallies' deltas and replays are shared already.
 - **Items in step with the leader's entries.** That would halve the items, and save about 0.2 ms in the mean. But an item that missed its entry would wait a whole pace.
 - **Fewer threads while the load is light.** It saves CPU only when there is some to spare, and a checkpoint or a sync then holds one of very few.
 
