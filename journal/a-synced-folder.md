@@ -47,7 +47,8 @@ The first run down was to be no slower than `get -r`, and takes 1.4 to 2.2 times
 and renames them one after another. Several staging directories, and a sum taken while writing, are the next things to try.
 
 A run with nothing to do was to take under twice a `find`. It takes 2.9 to 4.4 times a bare one, and 1.2 to 1.8 times one that reads sizes and times. Any command takes 1.4 to 1.7 times a bare `find`,
-which leaves about 11 ms for the scan, the record and the plan. They take 30.
+which leaves about 11 ms for the scan, the record and the plan. They take 30. A profile on three cores gives the scan 54 ms of CPU and the record 11, which run beside the round trip.
+Then come 17 ms on one goroutine: 6 to recall the saved side, 6 to enter the scan, and the rest to plan. Meeting the target takes a check, inside the scan, that skips all three.
 
 ## Windows
 
