@@ -81,6 +81,7 @@ func (f files) Mkdir(_ context.Context, relative string, _ fs.FileMode) error {
 }
 
 func (f files) RemoveAll(_ context.Context, relative string) error {
+	f.isOneStep = f.isOneStep || f.request.Method != "DELETE" // What is to take its place may yet be refused.
 	return f.change(relative, client.RemoveAll)
 }
 
@@ -95,7 +96,15 @@ func (f files) Rename(_ context.Context, from, to string) error {
 	if err != nil {
 		return f.note(err)
 	}
-	return f.change(to, func(at string) client.Change { return client.RenameNoReplace(source, at) })
+	at, err := f.place(f.inside(to))
+	if err != nil {
+		return f.note(err)
+	}
+	if target, err := f.find(f.inside(from)); links.IsWithin(source, at) || err == nil && links.IsWithin(target.path, at) {
+		return f.note(refusal{http.StatusForbidden, "the move would replace its own source"})
+	}
+	f.changes = append(f.changes, client.RenameNoReplace(source, at))
+	return nil
 }
 
 func (f files) change(relative string, of func(at string) client.Change) error {

@@ -99,10 +99,11 @@ type exchange struct {
 	request  *http.Request
 	prefix   string
 
-	found   map[string]entry // by name
-	failure error            // the first that package webdav may have hidden
-	changes []client.Change
-	written *client.Info // by a PUT, in the last of the changes
+	found     map[string]entry // by name
+	failure   error            // the first that package webdav may have hidden
+	changes   []client.Change
+	isOneStep bool         // no part of the changes may be saved without the rest
+	written   *client.Info // by a PUT, in the last of the changes
 }
 
 // name returns the path that a URL's stands for. It may have symlinks, but no "..".
@@ -175,7 +176,9 @@ func (x *exchange) checkRequest(name string) error {
 	if slices.Contains(readMethods, r.Method) {
 		return nil
 	}
-	return x.checkConditions(name)
+	err := x.checkConditions(name)
+	x.isOneStep = len(x.changes) > 0
+	return err
 }
 
 func (x *exchange) checkConditions(name string) error {
@@ -227,20 +230,27 @@ func tagsOfIf(header string) (tags []string) {
 	return tags
 }
 
-// save makes one update of a request, unless it copies or removes a tree that is too large for one.
+// save makes one update of a request, unless it only makes a copy, or only deletes, and that is too large for one.
 func (x *exchange) save(header http.Header) error {
 	if len(x.changes) == 0 {
 		return nil
 	}
-	if x.written == nil {
-		if err := x.client.ApplyInParts(x.ctx, x.changes...); err != nil {
-			return err
-		}
-	} else {
-		saved, err := x.client.Apply(x.ctx, x.changes...)
-		if err != nil {
-			return err
-		}
+	var saved client.Saved
+	var err error
+	switch {
+	case !x.isOneStep && x.written == nil:
+		err = x.client.ApplyInParts(x.ctx, x.changes...)
+	case len(x.changes) > client.MaxChanges:
+		err = client.ErrTooLarge
+	default:
+		saved, err = x.client.Apply(x.ctx, x.changes...)
+	}
+	if errors.Is(err, client.ErrTooLarge) {
+		return refusal{http.StatusConflict, "that is too much for one update: delete the destination first, and give no condition"}
+	} else if err != nil {
+		return err
+	}
+	if x.written != nil {
 		x.written.Version = saved.Version(len(x.changes) - 1)
 		header.Set("ETag", entry{Info: *x.written}.etag())
 	}

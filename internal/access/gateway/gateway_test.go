@@ -214,7 +214,9 @@ func TestAnEmptyFileIsSaved(t *testing.T) {
 func TestAMoveThatFailsLeavesItsDestination(t *testing.T) {
 	s := newSite(t, Options{Writable: true})
 	s.expect(404, "MOVE /nothing", "", "Destination: /secret/v1", "Overwrite: T")
-	s.expect(403, "COPY /latest/tool", "", "Destination: /secret/v1", "Overwrite: T")
+	for _, request := range []string{"COPY /latest/tool", "MOVE /latest/tool", "MOVE /latest/"} {
+		s.expect(403, request, "", "Destination: /secret/v1", "Overwrite: T")
+	}
 	s.gets("0123456789", 200, "/v1/tool")
 }
 
