@@ -610,3 +610,23 @@ func testAReaderWaitsOneTermForASilentLeaseHolder(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewHasWhatAnothersLeaseHasDeferred(t *testing.T) {
+	faketime.Test(t, testAViewHasWhatAnothersLeaseHasDeferred)
+}
+
+func testAViewHasWhatAnothersLeaseHasDeferred(t *testing.T) {
+	_, alice, bob := start(t, 3)
+	alice.apply(client.Mkdir("/a", client.Attr{}), client.Mkdir("/a/d", client.Attr{}))
+	alice.protect("/a/guarded")
+	lease := alice.ownAndDefer("/a/d")
+	_, err := bob.ViewOf(bob.ctx, "/a/guarded", "/missing/file")
+	bob.ok(err)
+	if lease.Remaining() == 0 {
+		t.Fatal("a view of other paths has recalled the lease")
+	}
+	view, err := bob.View(bob.ctx)
+	bob.ok(err)
+	_, err = view.Stat(bob.ctx, "/a/d/deferred")
+	bob.ok(err)
+}

@@ -33,10 +33,11 @@ func (c *Client) fresh() *View { return &View{client: c} }
 func (c *Client) View(ctx context.Context) (*View, error) { return c.ViewOf(ctx, "/") }
 
 // ViewOf is View that waits only for the protected directories that are in or
-// around paths, or that c has read through an earlier view.
+// around paths, or that c has read through an earlier view. It also waits for what
+// other devices have deferred at or below paths, under [Client.Own].
 func (c *Client) ViewOf(ctx context.Context, paths ...string) (*View, error) {
 	policy, _, err := c.device.Policy(ctx)
-	for err == nil {
+	for hasRecalled := false; err == nil; {
 		var within []format.Path
 		for _, path := range paths {
 			if at, err := c.keys.locate(ctx, policy, path); err == nil { // or else a read of it says why not
@@ -57,6 +58,10 @@ func (c *Client) ViewOf(ctx context.Context, paths ...string) (*View, error) {
 			break
 		}
 		if now.Policy == policy || now.Policy.KeyVersion == policy.KeyVersion && len(within) == len(paths) {
+			if !hasRecalled && c.device.AwaitDeferred(ctx, within) {
+				hasRecalled = true
+				continue
+			}
 			v.epoch = now.Size
 			return v, nil
 		}

@@ -14,6 +14,9 @@ Date: 2027-01-10. Status: current.
 
 This rests on honest nodes, like all recalls. A hostile one can show only what was saved, which is what it did before.
 
+**What we missed.** An independent test found that `get -r`, `du` and `sync` still missed deferred files. They read the root once, and then at that epoch, which recalls nothing.
+So a view now asks about its paths first, and is taken again, unless its first read has shown that nobody holds anything.
+
 **What is left.** A node looks at its own newest state when the read arrives. If it has yet to apply the lease's grant, which its holder has already learnt from another node, that read recalls nothing.
 Closing that takes a second look when the read's ticket is ordered.
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Alice's --writeback mount has deferred a file, and stalls for well under a lease's term. Bob's "get -r" of that directory
 # must wait for the file, as his other reads do. CONTROL=1: he gets the file alone.
-# Open bug: expected to fail.
 HERE=$(realpath "$(dirname "$0")"); . "$HERE/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && as alice mkdir /d && as bob ls /d || exit 2
 mount_as alice --writeback
