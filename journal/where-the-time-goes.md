@@ -65,3 +65,7 @@ These followed on the same tree, one run each. Times are medians and p99s, in ms
 - **Applying gives way first.** From three times the peak its goroutine was 82 to 92% busy, and only 6,200 to 6,700 saves a second were answered. Earlier runs carried five times, but on 300,000 files and even traffic.
 - The killed voter served again 12 s after its start, but was not ready after 100 s: it waited for all others to go over their blocks.
 - A round of collection took one node 42 s.
+
+## The second question
+
+Saves now take one epoch, nodes work on a beat, applying is cheaper, and the collector has more room. What is left at full size, which hop of ordering has it, and what follows when the leader itself is killed or paused?
