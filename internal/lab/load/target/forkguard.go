@@ -259,6 +259,17 @@ func (u *user) Plant(ctx context.Context, seeds []Seed) error {
 		}
 		changes[i] = client.Write(s.Path, uploaded, client.Attr{})
 	}
+	return u.applyInParts(ctx, changes)
+}
+
+// applyInParts halves what is too much work for one update, as some hundreds of files are at a depth of 37.
+func (u *user) applyInParts(ctx context.Context, changes []client.Change) error {
 	_, err := u.Apply(ctx, changes...)
-	return err
+	if !errors.Is(err, client.ErrTooLarge) || len(changes) == 1 {
+		return err
+	}
+	if err := u.applyInParts(ctx, changes[:len(changes)/2]); err != nil {
+		return err
+	}
+	return u.applyInParts(ctx, changes[len(changes)/2:])
 }
