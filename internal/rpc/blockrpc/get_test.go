@@ -92,8 +92,8 @@ func TestASlowLinkCarriesEachBlockAboutOnce(t *testing.T) {
 
 func TestLargeBlocksAreSoonFetchedPastDeadNodes(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
-		c, _ := clientOf(t, after(time.Minute, sends(nil)), after(time.Minute, sends(nil)), sends(block))
-		defer time.Sleep(3 * time.Minute)
+		c, _ := clientOf(t, after(10*time.Second, sends(nil)), after(10*time.Second, sends(nil)), sends(block))
+		defer time.Sleep(30 * time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		var calls sync.WaitGroup

@@ -73,7 +73,7 @@ var oldBugs = []struct {
 		{"rejoin.go", "l.raft.ForgetLeader()", "if !BUG { OLD }"}}},
 	{"followers count the word of any quorum", "dead-leader", []edit{
 		{"link.go", "p.synced = position{}", "if !BUG { OLD }"},
-		{"commit.go", "l.syncedBy(l.leader.id) == 0", "OLD && !BUG"},
+		{"commit.go", "!l.followersCount()", "OLD && !BUG"},
 		{"commit.go", "\t// An entry of this term", "if BUG { index = min(reached[len(reached)-l.voters.quorum()], l.entries.last().index) }\nOLD"}}},
 	{"an overtaken connection is adopted", "dead-leader", []edit{
 		{"link.go", "number < k.number", "OLD && !BUG"}}},
