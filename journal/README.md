@@ -88,6 +88,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 
 ## Ordering
 
+- [ordering-with-fewer-wake-ups](ordering-with-fewer-wake-ups.md): writes with no goroutine between, and why ordering still takes 2 ms.
 - [ordering-latency](ordering-latency.md): the time from proposing an item to applying it.
 - [naming-each-cluster](naming-each-cluster.md): a cluster id and one rebuild command, in place of guesses about histories.
 - [what-a-restarted-voter-cannot-know](what-a-restarted-voter-cannot-know.md): why three voters wait after a crash, and why a first node's old folder is believed.

@@ -52,7 +52,19 @@ Two runs gave nothing, both by mistakes of method. With 25,000 users and up to f
 That build had a fault of its own: [sessions queued for the frontend's mutex](the-pace-of-epochs.md). It is gone, and devices now [hold back in an overload](overload-and-floods.md).
 What do 10, 20 and 40 nodes carry, how does Halyard's size compare with `0cdb90b`, and what follows a power cut? The targets name 40 nodes of 8 cores, and ten times the peak needs as many machines for its users.
 
-[The manual](../docs/benchmarks.md#on-separate-machines) has the table. The runs with 10 and 20 nodes and with 12 million files were of `f9a88a8`, and the others of `27b0bcf`. The machines were other ones than before, so the gain over the second run is not all the code's.
+Each node had a virtual machine of 8 cores, in three zones, and the users had 40 more. The network was tunnelled, with round trips of 2 ms. The hosts were shared, and their speed can differ twofold.
+This is one run each of `27b0bcf` or `f9a88a8`, shared out with what is now `--generate steady --files 300000 --duration 8s --timeout 10s`. A cell is the p99 of reads / saves, in milliseconds. Nothing was wrong or lost.
+
+| nodes | users | the peak | twice | three times | five times | seven times | ten times |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 10 | 4,000 | 41 / 65 | 178 / 190 | 204 / 236 | over 1% failed | over 1% failed | |
+| 20 | 4,000 | 70 / 114 | 104 / 160 | 105 / 166 | 461 / 721 | over 1% failed | |
+| 40 | 4,000 | 47 / 62 | 46 / 69 | 72 / 103 | 138 / 199 | 397 / 1,688, and saves fell behind | |
+| 40 | 25,000 | 54 / 105 | 61 / 90 | 153 / 202 | over 1% failed | | over 1% failed |
+
+**Ten times the peak is missed.** With 12 million files, 40 nodes and 4,000 users on ten machines, a minute of the peak had p99s of 62 / 100, where `0cdb90b` then had 172 / 176.
+
+The runs with 10 and 20 nodes and with 12 million files were of `f9a88a8`, and the others of `27b0bcf`. The machines were other ones than before, so the gain over the second run is not all the code's.
 
 - With 25,000 users, connecting took 16 s, where ten nodes had taken 48. From five times the peak on, 595,902 operations failed. The 200 that were sampled had all been refused as overloaded. At ten times, 500,000 a second were answered, of 630,000.
   From outside, over half a minute of that run, the median machine used 48% of its CPU and the busiest 70%. So it is not all cores that run out.

@@ -69,3 +69,51 @@ These followed on the same tree, one run each. Times are medians and p99s, in ms
 ## The second question
 
 Saves now take one epoch, nodes work on a beat, applying is cheaper, and the collector has more room. What is left at full size, which hop of ordering has it, and what follows when the leader itself is killed or paused?
+
+## After the first changes
+
+This is `c6abe756`, with the same command, on 56 new machines of the same kind, whose hosts took about as much. It is one run, and was not in turn with the first. Nothing failed, or was wrong or lost.
+A try before it gave nothing: 512 files at a depth of 37 are on the edge of what one update may cost, and the load tool did not yet split such a batch.
+
+| phase | took | the limit | half, 90%, last | users' machines: computing, kernel and packets, disk, host, idle | nodes: the same | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| loading the tree | 211 s | 51 s | 207, 210, 211 s | 5, 2, 0, 2, 92% | 20, 16, 1, 6, 57% | no tail. All waited to be admitted: the scheduler gives saves half of the time |
+| connecting 4,000 devices | 4.1 s | 0.1 s | 2.3, 2.4, 4.1 s | 13, 18, 0, 6, 63% | 7, 10, 0, 6, 76% | a slower machine: its host took 44% |
+| a minute of the peak | 60.5 s | 60 s | 60.3, 60.5, 60.5 s | 13, 12, 0, 7, 68% | 15, 16, 0, 8, 61% | no tail |
+| **one read** | **17 ms; the slowest 1%, 55** | **7 ms** | | | | see below |
+| **one small save** | **24 ms; the slowest 1%, 68** | **9 ms** | | | | see below |
+
+| mean wait, ms | read | save | the limit |
+| --- | ---: | ---: | ---: |
+| the device and its round trip | 5.1 | 4.6 | 2.1 |
+| the node's next item; for a save also admission and blocks | 0.2 | 2.1 | 0 |
+| the leader's next entry: half of the 2.5 that its first item waits | 1.3 | 1.3 | 0 |
+| **the commit**, of which the voters' sync is 0.6 to 2.3 | **5.7** | **5.7** | 2.6 |
+| to the leader, and back by a relay: the rest of ordering, and the least sure figure | 4.8 | 5.0 | 2 |
+| the queue for applying, and applying | 1.4 | 1.4 | 0.1 |
+| the reply; for a save, vouches first | 0.6 | 6.7 | 0.1, and 2.2 for a save |
+| all | 19.2 | 26.7 | 7 and 9 |
+
+A node now uses 1.7 cores, where it used 2.6. There are 360 epochs a second, and applying fills 25 to 42% of its goroutine. On the learner that was profiled, marking fell from 27% of the CPU to 7%, for [more room](../internal/sys/heap/heap.go) and less garbage together.
+
+| | reads | saves |
+| --- | --- | --- |
+| the peak again, with profiles taken, and probably a round of collection | 18 / 113 | 26 / 115 |
+| a quarter of the peak | 14 / 69 | 20 / 75 |
+| twice the peak | 23 / 253 | 34 / 241 |
+| three times | 35 / over 1% refused | 67 / over 1% refused |
+| five times: 10,300 saves a second were answered | 163 / the same | 272 / the same |
+| 25 s of the peak, with the leader paused for 3 s | 20 / 290 | 27 / 292 |
+| 30 s of the peak, with the leader killed: **599 operations were refused as overloaded** | 16 / 285 | 24 / 353 |
+
+The killed leader was [ready again](repair-by-sums.md) 7 s after its start.
+
+## What stands in the way
+
+- **Each hop takes about twice its limit**, and no single one has most of the wait. Every message passes two tunnels on cores of which the hosts take 8%, and up to 44%. How much of that a real network would spare was not measured.
+- **The commit waits for slow voters.** The hosts took 31 and 36% of two of the five. A slow leader hands over, but a slow voter stays, so the quorum had no slack. Replace those too.
+- **The slowest 1% come in episodes**: a twentieth of the time had 32% of the slowest reads and 52% of the saves, and four nodes had 36% of the reads over 25 ms. Nodes called themselves slow 131 times.
+  A device could send a late read to a second node as well. That was not tried.
+- **Busy devices** made 16% of the reads and 61% of the slowest. Part of that is only that a stall makes any device look busy.
+- **A new leader took 0.4 s**, after a kill as after a pause, and devices then refuse their own backlog. The guess is that a process of 4 GB closes its sockets only once its memory is freed.
+- **Beyond twice the peak, operations are refused** while applying is 45 to 65% busy. Which limit refuses them is not known yet.
