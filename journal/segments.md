@@ -47,8 +47,23 @@ With segments alone, against `2f4f95cf`, on three nodes (`RANDOM_MB=512 bench/co
 
 The cache of new blocks came in the same commit, and its own gain was not measured.
 
-**The times have not been measured on a quiet machine**, so the target of 0.3 of `2f4f95cf`'s is neither shown nor refuted. In that one overloaded run, at a load of 120 to 150, random reads took 3.9 s
-against 10.7, the synced writes 14.3 s against 17.5, and the commits 35 s against 210. Writing and reading 256 MB were no slower. The poor second figure led to `d51be491`, which has not been timed.
+In that one overloaded run the synced writes took 14.3 s against 17.5, which led to `d51be491`.
+
+These are seconds on a quiet machine of 32 cores, with files of 512 MB: the median of three runs of `bench/contents.sh` in turn, after a warm-up, with the worst in brackets. `2e65d92d` also has touch lists and kept locks.
+
+| | `2f4f95cf` | `2e65d92d` | ratio | target |
+| --- | ---: | ---: | ---: | ---: |
+| 2,000 random reads | 4.95 (5.01) | 1.48 (1.65) | 0.30 | 0.3 |
+| 300 synced writes | 6.62 (6.73) | 2.41 (2.64) | 0.36 | 0.3 |
+| 200 commits of SQLite | 15.4 (17.0) | 7.84 (8.34) | 0.51 | 0.3 |
+| writing the file on a mount | 1.43 (1.50) | 1.27 (1.37) | 0.89 | |
+| **reading it** | 0.56 (0.58) | 0.65 (0.66) | **1.16** | |
+| `put` | 1.07 (1.15) | 0.88 (0.89) | 0.82 | |
+| `get` | 0.60 (0.67) | 0.62 (0.64) | 1.03 | |
+| `put -r` of Go's tree; rclone to MinIO took 9.86 | 2.91 (3.13) | 2.81 (3.02) | 0.28 of rclone | 0.5 |
+| `get -r`; rclone took 2.27 | 3.32 (3.47) | 3.42 (3.48) | 1.5 of rclone | 0.5 |
+
+Reading a whole file on a mount has become slower, for no known cause. The build cache stored 2,390 small entries a second, against 1,920, and served 4,540 against 3,860 for the first time. bazel-remote was not run.
 To take them: `bench/contents.sh PROGRAM random sqlite large`, in turn with the old program.
 
 ## A wrong turn: quotas and purges

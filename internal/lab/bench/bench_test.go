@@ -1,8 +1,11 @@
 package bench
 
 import (
+	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -98,5 +101,32 @@ func TestDelayIsAddedToEachRoundTrip(t *testing.T) {
 	io.WriteString(c, "ping")
 	if echo, _ := io.ReadAll(c); string(echo) != "ping" || time.Since(start) < delay {
 		t.Fatalf("got %q after %v", echo, time.Since(start))
+	}
+}
+
+func TestATreeIsLoadedWhereABatchIsTooMuchWork(t *testing.T) {
+	skip.Slow(t)
+	var tree strings.Builder
+	dir := ""
+	for range 60 {
+		for sibling := range 16 {
+			fmt.Fprintf(&tree, "%s/s%d/\n", dir, sibling)
+		}
+		dir += "/d"
+	}
+	for i := range 512 {
+		fmt.Fprintf(&tree, "%s/f%d\t10\n", dir, i)
+	}
+	folder := t.TempDir()
+	for name, text := range map[string]string{"tree.tsv": tree.String(), "ops.tsv": "0\t0\tlist\t" + dir + "\n"} {
+		if err := os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c := Config{Nodes: 1, Binary: clustertest.Build(t), Work: t.TempDir(), Options: load.Options{
+		Timeout: 2 * time.Minute, Progress: func(string, int, *atomic.Int64) func() { return func() {} },
+	}}
+	if r, err := c.Run(t.Context(), trace.Folder(folder)); err != nil || !r.Clean() || r.Files != 512 {
+		t.Fatalf("%+v, %v", r, err)
 	}
 }
