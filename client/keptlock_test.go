@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/sys/bubble"
 )
 
 var firstByte, secondByte = client.Range{End: 1, Exclusive: true}, client.Range{Start: 1, End: 2, Exclusive: true}
@@ -80,7 +81,8 @@ func testOthersMeetOnlyWhatAKeptLocksOwnerHolds(t *testing.T) {
 			rival := asker.lockOf(path)
 			held, began := alice.cover(path), time.Now()
 			ask(rival)
-			if took := time.Since(began); took > format.LeaseTerm/4 {
+			// Only fake time tells a wait for a timer from a busy machine.
+			if took := time.Since(began); took > format.LeaseTerm/4 && bubble.Inside() {
 				t.Errorf("the answer took %v, so the holder was not asked", took)
 			}
 			alice.apply(alice.file(path, "2").Under(held))
