@@ -17,8 +17,14 @@ This rests on honest nodes, like all recalls. A hostile one can show only what w
 **What we missed.** An independent test found that `get -r`, `du` and `sync` still missed deferred files. They read the root once, and then at that epoch, which recalls nothing.
 So a view now asks about its paths first, and is taken again, unless its first read has shown that nobody holds anything.
 
-**What is left.** A node looks at its own newest state when the read arrives. If it has yet to apply the lease's grant, which its holder has already learnt from another node, that read recalls nothing.
-Closing that takes a second look when the read's ticket is ordered.
+**Which state decides.** At first a node looked only at its newest state when the read arrived. If it had yet to apply the lease's grant, which the holder had learnt from another node, the read recalled nothing and missed the file.
+The state that must decide is the one just before the read's ticket. The ticket's own epoch will not do: it can hold both the deferred change and the release, and the read may be answered from the state before it.
+
+| where to search that state | |
+| --- | --- |
+| When the reply is built | Needs no mutex, but a slow reader's state may have left memory by then |
+| When the ticket is ordered, for every read | Every read's search would run under the frontend's mutex, on the way of every epoch |
+| **On arrival, and again at the ticket if a lease was granted in between, or a silent one was met** | Chosen. The second search is rare, and is charged to its user |
 
 ## The third sync
 

@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/loopback"
+	"forkguard.dev/forkguard/internal/lab/netcut"
 	"forkguard.dev/forkguard/internal/server/blocks"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/frontend"
@@ -44,7 +45,8 @@ type Cluster struct {
 	infos   []client.NodeInfo
 	nodes   []*node.Node // nil while stopped
 	clients map[string]*client.Client
-	skews   sync.Map // how far a node's or a user's clock is off, or where it stands, by number or name
+	links   []netcut.Network // by node, of the connections that it dials; nil unless StartCuttable made the cluster
+	skews   sync.Map         // how far a node's or a user's clock is off, or where it stands, by number or name
 }
 
 // Start returns a cluster that is ready, with the users enrolled. The first is
@@ -114,6 +116,7 @@ func (c *Cluster) start(i int, l net.Listener) {
 	n, err := node.Start(node.Config{
 		KeyFile: filepath.Join(c.NodeDir(i), "key"), DataDir: filepath.Join(c.NodeDir(i), "data"),
 		Genesis: c.Genesis, Listener: l, Join: all, Clock: c.clock(i), TreeMemory: c.TreeMemory, WarmFor: c.WarmFor, S3: c.S3,
+		Dial: c.dialer(i),
 	})
 	c.must(err)
 	c.nodes[i] = n

@@ -53,13 +53,14 @@ func (f *Frontend) propose(now time.Time) {
 }
 
 // deliverTickets tells all who wait for one of this node's that is in an epoch.
-func (f *Frontend) deliverTickets(e *epoch.Epoch, now time.Time) {
+func (f *Frontend) deliverTickets(before, e *epoch.Epoch, now time.Time) {
 	for _, b := range f.sequencer.match(e, f.vouchers.due, now) {
 		f.health.itemTook = max(f.health.itemTook, now.Sub(b.sent))
 		b.placeTickets(e)
 		for i := range b.tickets {
 			switch t := &b.tickets[i]; {
 			case t.session != nil:
+				t.session.withdrawIfHidden(t, before, now)
 				t.session.owed.ticketOrdered(t, e, f.Ledger.Replier, b.sent, now)
 				f.waiting[t.session] = struct{}{}
 			case t.ordered != nil:

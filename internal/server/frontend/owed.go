@@ -115,6 +115,15 @@ func (o *owed) hasRoomFor(reads, bytes int) bool {
 	return o.openReads+reads <= wire.MaxReads && o.limits.HasRoom(bytes)
 }
 
+// withdraw forgets reads that are open, but not yet among the ordered.
+func (o *owed) withdraw(reads []read) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.isClosed {
+		o.account(-len(reads)*reads[0].size, -len(reads))
+	}
+}
+
 // close gives back the user's room.
 func (o *owed) close() {
 	o.mu.Lock()

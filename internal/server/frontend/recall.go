@@ -52,6 +52,7 @@ type leases struct {
 	tip      *epoch.Epoch
 	heads    elapsed.Heads
 	aged     uint64 // the size that the history had nodeTerm ago
+	granted  uint64 // the number of the last epoch that granted an exclusive lease, since the node started
 	writes   recentWrites
 	heldUp   recentWrites // those that have met a lease. Only they keep a partial one out
 	recalled map[format.HoldID]recallTimes
@@ -124,6 +125,9 @@ func (l *leases) noteEpoch(e *epoch.Epoch, now time.Time) {
 		switch n.Result.Status {
 		case format.OK:
 			l.writes.noteUpdate(&n.Structure, false, now)
+			if takesExclusiveLease(&n.Structure) {
+				l.granted = e.Header.Number
+			}
 		case format.Leased:
 			l.writes.noteUpdate(&n.Structure, true, now)
 			l.heldUp.noteUpdate(&n.Structure, true, now)
@@ -295,44 +299,11 @@ func (l *leases) mustWaitForHolders(s *session, structure *format.Structure, now
 	return early || hopeful && !l.awaitsRelease(s.saves)
 }
 
-// awaitDeferredChanges recalls the exclusive leases that hide changes from some reads, and has the client ask again until those
-// are released or have run out. The session does not wait, since their holders may need its vouches.
-func (s *session) awaitDeferredChanges(queries []format.Query, asks []wire.ReadOptions, now time.Time) error {
-	f, tip := s.frontend, s.frontend.Ledger.History.Tip()
-	var longest time.Duration
-	for i := 0; i < len(queries) && tip.Header.Holders > 0; i++ {
-		for _, lease := range tip.LeasesHiding(s.device, &queries[i]) {
-			longest = max(longest, f.recallForReader(lease, queries[i].Path, now))
-		}
-	}
-	if longest == 0 {
-		return nil
-	}
-	declined := &wire.Declined{Milliseconds: uint32(longest.Milliseconds()), Detail: "another machine is saving what it has deferred there"}
-	for i := range asks {
-		declined.Reads = append(declined.Reads, asks[i].ID)
-	}
-	return declined
-}
-
-// recallForReader returns how long a reader is to pause for a lease, or 0 if its holder has been silent for a term.
-func (f *Frontend) recallForReader(lease state.BlockingHold, path format.Path, now time.Time) time.Duration {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if lease.Renewed <= f.leases.aged {
-		return 0
-	}
-	if times, known := f.leases.recalled[lease.HoldID]; !known || now.Sub(times.last) > recallAgain {
-		f.leases.recallEverywhere(&RecallMsg{[]format.HoldID{lease.HoldID}, slices.Clone(path)}, now)
-	}
-	return min(time.Millisecond+now.Sub(f.leases.recalled[lease.HoldID].first)/4, recallAgain)
-}
-
 // recallsAt reports whether a structure recalls the leases in its way, and gives a
 // path that it writes.
 func recallsAt(s *format.Structure) (format.Path, bool) {
 	if s.Renewal != nil && s.Renewal.Acquire != nil {
-		return s.Renewal.Acquire.Path, s.Renewal.Acquire.Kind == format.ExclusiveLease
+		return s.Renewal.Acquire.Path, takesExclusiveLease(s)
 	}
 	for _, c := range slices.Backward(s.Update.Changes) {
 		if c.Action != format.Check {
@@ -340,6 +311,10 @@ func recallsAt(s *format.Structure) (format.Path, bool) {
 		}
 	}
 	return nil, false
+}
+
+func takesExclusiveLease(s *format.Structure) bool {
+	return s.Renewal != nil && s.Renewal.Acquire != nil && s.Renewal.Acquire.Kind == format.ExclusiveLease
 }
 
 // awaitsRelease reports whether a session has a renewal in its queue that releases

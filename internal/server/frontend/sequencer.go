@@ -44,8 +44,10 @@ type ticket struct {
 
 	session *session
 	reads   []read // that it is the first ticket of
-	kind    ticketKind
-	place   format.InclusionProof // once it is ordered
+	// unhiddenAt is the size of a state in which no lease hid anything from those reads, or 0.
+	unhiddenAt uint64
+	kind       ticketKind
+	place      format.InclusionProof // once it is ordered
 }
 
 type ticketKind uint8
