@@ -28,6 +28,8 @@ So each step is noted first. An update is settled by the saved version, and a re
 - A record in the folder seemed to settle backups. An independent test showed that a restore can bring the record before the files, and that servers and home can go back together, with no alarm.
   The record and the home now share a count of writes, and a copy is known by its lock file. The history's size would not do as that count, since a restored home can work past it.
 - The same test published a private directory twice: by renaming its parent in the folder, and after a recovery that had lost its rule. A folder shows no readers, so the record names those directories.
+- Removing last keeps a moved file safe, and so a rename never synced under a full quota: the copy needed the room that the removal would free.
+  A copy that a quota refuses is now tried again in one update with the removal of a file that has its sum. Tying the two always would let a colleague's edit of the original hold up the copy.
 
 ## Speed: both targets are missed
 

@@ -20,6 +20,8 @@ import (
 type round struct {
 	*run
 	hasSaved bool // an update was sent
+	// originals are the late removals of saved files, by the sum that each had here.
+	originals map[[32]byte][]*plan.Step
 
 	mu         sync.Mutex
 	postponed  map[string]error // the entries that have changed since the plan, and are for the next one
@@ -30,7 +32,7 @@ type round struct {
 }
 
 func newRound(r *run) *round {
-	return &round{run: r, postponed: map[string]error{}, undone: map[string]bool{}, uncopied: map[likeness]bool{}}
+	return &round{run: r, originals: map[[32]byte][]*plan.Step{}, postponed: map[string]error{}, undone: map[string]bool{}, uncopied: map[likeness]bool{}}
 }
 
 // A likeness is what a file keeps when it is moved on one side.
@@ -71,12 +73,17 @@ func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
 		}
 	}
 	r.walk.Wait()
+	for _, s := range late[plan.Saved] {
+		if old := s.Entry.Agreed[plan.Local]; old.Kind.IsLeaf() {
+			r.originals[old.Sum] = append(r.originals[old.Sum], s)
+		}
+	}
 	for _, phase := range [][2][]*plan.Step{early, makes, late} {
 		if r.DryRun {
 			r.rehearse(ctx, slices.Concat(phase[:]...))
 			continue
 		}
-		r.send(ctx, phase[plan.Saved])
+		r.send(ctx, slices.DeleteFunc(phase[plan.Saved], isRemoved))
 		r.fetch(ctx, phase[plan.Local])
 	}
 	if r.DryRun {

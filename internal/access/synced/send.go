@@ -129,9 +129,46 @@ func (r *round) save(ctx context.Context, batch []edit) {
 	if len(batch) == 0 {
 		return
 	}
+	err := r.apply(ctx, batch)
+	if errors.Is(err, client.ErrOverQuota) {
+		if removals := r.originalsOf(ctx, batch); len(removals) > 0 {
+			err = r.apply(ctx, append(removals, batch...))
+		}
+	}
+	if half := len(batch) / 2; err != nil && transfer.ConcernsOneEntry(err) && half > 0 {
+		r.save(ctx, batch[:half])
+		r.save(ctx, batch[half:])
+	} else {
+		r.fail(batch[0].Step, ifRefuted(err))
+	}
+}
+
+// originalsOf returns the removals of the files that a batch copies to new names. In one update with those, a rename needs no room.
+func (r *round) originalsOf(ctx context.Context, batch []edit) (removals []edit) {
+	tried := map[[32]byte]int{}
+	for _, e := range batch {
+		sum := e.agreed[plan.Local].Sum
+		r.originals[sum] = slices.DeleteFunc(r.originals[sum], isRemoved)
+		if e.Op != plan.Copy || tried[sum] >= len(r.originals[sum]) {
+			continue
+		}
+		original := r.originals[sum][tried[sum]]
+		tried[sum]++
+		if removal, err := r.edit(ctx, original); err == nil {
+			removals = append(removals, removal)
+		}
+	}
+	return removals
+}
+
+// isRemoved reports whether a step is a removal that has been saved.
+func isRemoved(s *plan.Step) bool { return s.Op == plan.Remove && s.Entry.Agreed == plan.Pair{} }
+
+// apply makes one update of a batch, and records how that has ended if it knows.
+func (r *round) apply(ctx context.Context, batch []edit) error {
 	if err := r.onDisk(func() error { return r.record.sending(batch) }); err != nil {
 		r.walk.Fail(err)
-		return
+		return errEnded
 	}
 	var changes []client.Change
 	for _, e := range batch {
@@ -143,8 +180,7 @@ func (r *round) save(ctx context.Context, batch []edit) {
 	r.reached("applied")
 	r.Observer.Advanced(0)
 	if err != nil && !transfer.ConcernsOneEntry(err) {
-		r.fail(batch[0].Step, err) // The next run settles them.
-		return
+		return err // The next run settles them.
 	}
 	last := -1
 	for _, e := range batch {
@@ -158,12 +194,7 @@ func (r *round) save(ctx context.Context, batch []edit) {
 		r.report(e.Step)
 		r.record.agree(e.Path, e.Entry, e.agreed)
 	}
-	if half := len(batch) / 2; err != nil && half > 0 {
-		r.save(ctx, batch[:half])
-		r.save(ctx, batch[half:])
-	} else {
-		r.fail(batch[0].Step, ifRefuted(err))
-	}
+	return err
 }
 
 // ifRefuted makes a race of a refusal which shows that a colleague has been first.

@@ -442,3 +442,29 @@ func TestNoTransferTouchesTheCorner(t *testing.T) {
 		alice.syncs()
 	})
 }
+
+func TestARenameNeedsNoRoomInTheQuota(t *testing.T) {
+	alice, bob := twoInStep(t, "small")
+	large := strings.Repeat("x", 200_000)
+	alice.write("old/a", large+"a")
+	alice.write("old/b", large+"b")
+	alice.write("twin", large+"b")
+	alice.sync()
+	must(t, alice.client.SetQuotas(t.Context(), client.Usage{Bytes: 700_000}, "/team"))
+	must(t, os.Rename(alice.path("old"), alice.path("new")))
+	must(t, os.Rename(alice.path("twin"), alice.path("other")))
+	alice.write("too-large", large)
+
+	changes, err := alice.try(t.Context())
+	want := []string{"saved create new", "saved create new/a", "saved create new/b", "saved create other",
+		"saved delete old", "saved delete old/a", "saved delete old/b", "saved delete twin"}
+	if err == nil || !slices.Equal(changes, want) {
+		t.Fatalf("the changes are %q, and the error is %v", changes, err)
+	}
+	alice.remove("too-large")
+	alice.syncs()
+	bob.sync()
+	if !maps.Equal(alice.files(), bob.files()) {
+		t.Errorf("bob has %q", slices.Sorted(maps.Keys(bob.files())))
+	}
+}
