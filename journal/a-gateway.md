@@ -16,5 +16,12 @@ and an answer that is held back. The changes are then one update, behind a check
 - An empty `PUT` answered 201 and saved nothing: an empty body has a `WriteTo`, so `io.Copy` never called the file. Only rclone showed that.
 - The package locks a name for the length of every write, so of eight writers two got 423. That lock now ends at once.
 - It ignores the ETags in WebDAV's own `If` header, which litmus showed.
+- It takes a prefix with an empty namespace, as does Go's own parser. The gateway now looks for that first.
+
+## Why there are no shared locks
+
+The package refuses one while it parses the request, prints `exclusive` in every answer, and has no scope in the interface of its locks.
+Getting around it means forging the request that it sees, editing the XML that it writes, and replacing its table of locks. That is writing `LOCK` again, for one test.
+RFC 4918 lets a server choose its kinds of lock, and `supportedlock` says truly that it has only exclusive ones.
 
 The gateway's speed has not been measured.

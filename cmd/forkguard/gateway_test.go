@@ -94,8 +94,8 @@ func TestTheGatewayUnderLitmus(t *testing.T) {
 	for _, match := range regexp.MustCompile(`(\w+)\.* FAIL`).FindAllStringSubmatch(report, -1) {
 		failed = append(failed, match[1])
 	}
-	// Package webdav has no shared locks, and takes an empty namespace.
-	if strings.Count(report, "summary for") != 5 || strings.Join(failed, " ") != "propfind_invalid2 lock_shared" {
+	// Package webdav has no shared locks: see journal/a-gateway.md.
+	if strings.Count(report, "summary for") != 5 || strings.Join(failed, " ") != "lock_shared" {
 		t.Errorf("%q have failed:\n%s", failed, report)
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -131,7 +133,11 @@ func (x *exchange) dav(w http.ResponseWriter, name string) error {
 	if r.Method == "PUT" {
 		r.Body = strictBody{r.Body}
 	} else {
-		r.Body = http.MaxBytesReader(w, r.Body, maxXML)
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxXML))
+		if err = cmp.Or(err, checkNamespaces(body)); err != nil {
+			return refusal{http.StatusBadRequest, err.Error()}
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
 	}
 	var locks webdav.LockSystem = &x.locks
 	if r.Method == "LOCK" || r.Method == "UNLOCK" {
@@ -153,6 +159,22 @@ func (x *exchange) dav(w http.ResponseWriter, name string) error {
 	w.WriteHeader(cmp.Or(answer.status, http.StatusOK))
 	w.Write(answer.body.Bytes())
 	return nil
+}
+
+// checkNamespaces refuses a prefix that stands for nothing, which XML forbids. Other faults are for package webdav to find.
+func checkNamespaces(body []byte) error {
+	for decoder := xml.NewDecoder(bytes.NewReader(body)); ; {
+		token, err := decoder.RawToken()
+		if err != nil {
+			return nil
+		}
+		start, _ := token.(xml.StartElement)
+		for _, attr := range start.Attr {
+			if attr.Name.Space == "xmlns" && attr.Value == "" {
+				return fmt.Errorf("the XML prefix %q has an empty namespace", attr.Name.Local)
+			}
+		}
+	}
 }
 
 // checkRequest refuses what package webdav would get wrong, and begins the update with the request's conditions.
