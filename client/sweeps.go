@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device"
 )
 
 // AwaitSweeps returns once every node says that it has freed the contents of all versions that have expired.
@@ -17,13 +21,21 @@ func (c *Client) AwaitSweeps(ctx context.Context) error {
 // awaitSweeps need not cut the logs after a purge of some version, which does that.
 func (c *Client) awaitSweeps(ctx context.Context, cutsLogs bool) error {
 	const patience, pause = 20 * time.Second, 250 * time.Millisecond
-	var horizon uint64 // as the nodes first gave it; it starts at 1
-	for end := time.Now().Add(patience); ; {
+	end := time.Now().Add(patience)
+	reading, cancel := context.WithDeadline(ctx, end)
+	now, err := c.device.Read(reading, device.ReadRequest{Queries: []format.Query{{Kind: format.Ping}}, Late: true})
+	cancel()
+	if errors.Is(err, ErrNoAnswer) {
+		return fmt.Errorf("%w: too few nodes answer to say what has expired; purge again once they do", ErrUnswept)
+	}
+	if err != nil {
+		return err
+	}
+	var horizon uint64 // as first given by a node that has caught up; it starts at 1
+	for {
 		nodes := c.Nodes(ctx)
 		if horizon == 0 {
-			for _, n := range nodes {
-				horizon = max(horizon, n.Horizon)
-			}
+			horizon = horizonAsOf(nodes, now.Size)
 		}
 		late := unswept(nodes, horizon)
 		if horizon > 1 && len(late) == 0 && cutsLogs {
@@ -44,13 +56,25 @@ func (c *Client) awaitSweeps(ctx context.Context, cutsLogs bool) error {
 	}
 }
 
-// unswept describes the nodes that have not swept up to a horizon.
+// horizonAsOf returns the horizon, or 0 if no node has reached the given size. One that lags may not have heard of an expiry.
+func horizonAsOf(nodes []NodeStatus, size uint64) (horizon uint64) {
+	for _, n := range nodes {
+		if n.Size >= size {
+			horizon = max(horizon, n.Horizon)
+		}
+	}
+	return horizon
+}
+
+// unswept describes the nodes that have not swept up to a horizon, which is 0 while it is unknown.
 func unswept(nodes []NodeStatus, horizon uint64) (late []string) {
 	for _, n := range nodes {
 		switch {
 		case !n.Up:
 			late = append(late, fmt.Sprintf("node %d does not answer", n.ID))
-		case n.Swept >= max(horizon, 1):
+		case horizon == 0:
+			late = append(late, fmt.Sprintf("node %d has not caught up", n.ID))
+		case n.Swept >= horizon:
 		case n.Trouble != "":
 			late = append(late, fmt.Sprintf("node %d has not freed them, and says %q", n.ID, n.Trouble))
 		default:

@@ -193,6 +193,7 @@ The manual lists those that are [still open](../../docs/known-issues.md).
 - [A purge left refused saves, and was undone by a restore](a-purge-left-refused-saves.md)
 - [A purge missed versions, or gave up](a-purge-missed-versions.md)
 - [A purge raced with saves](a-purge-raced-with-saves.md)
+- [A purge trusted a lagging node's horizon](a-purge-trusted-a-lagging-nodes-horizon.md)
 - [A quota does not bound the disks](a-quota-does-not-bound-the-disks.md)
 - [A read that failed was taken for damage](a-read-error-taken-for-damage.md)
 - [A read of a purged file hung](a-read-of-a-purged-file-hung.md)

@@ -145,3 +145,23 @@ func TestAPurgeWaitsForWhatOnlyARemovedSnapshotHad(t *testing.T) {
 		t.Error("the node still gives the version", ctx.Err())
 	}
 }
+
+// See journal/bugs/a-purge-trusted-a-lagging-nodes-horizon.md.
+func TestAPurgeDoesNotGoByALaggingNodesHorizon(t *testing.T) {
+	skip.Slow(t)
+	t.Parallel()
+	c := inproc.Start(t, 3)
+	ctx := patient(t)
+	alice := c.Client("alice")
+	c.Stop(2)
+	leakAndExpire(ctx, t, c)
+	c.Stop(0)
+	c.Stop(1)
+	c.Restart(2)
+	for !alice.Nodes(ctx)[2].Up && ctx.Err() == nil {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if err := alice.AwaitSweeps(ctx); !errors.Is(err, client.ErrUnswept) {
+		t.Errorf("only a node that has heard of no expiry answers, and the wait for sweeps gives %v", err)
+	}
+}
