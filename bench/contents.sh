@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
 # Times what moves the contents of files, on three nodes on this machine, and checks every result. It prints one line for each figure.
 #
-#   bench/contents.sh FORKGUARD [random] [sqlite] [large] [transfer] [tree] [cache] [rclone] [bazel-remote]
+#   bench/contents.sh FORKGUARD [random] [sqlite] [large] [transfer] [tree] [cache] [rclone] [bazel-remote] [gateway] [rclone-serve]
 #
 # random, sqlite, large  go through a mount, and need root and python3
 # transfer               put and get of one large file, with the CPU time of the client and of the nodes
 # tree, rclone           put -r and get -r of TREE (default: Go's own), and rclone's copy of it to MinIO and back
 # cache, bazel-remote    small entries stored and served each second, with 16 callers. CACHELOAD is bench/cacheload, if that is built
+# gateway, rclone-serve  small and large PUTs and GETs, ranges and listings over WebDAV. rclone serves the local disk
+# DELAY, such as 20ms, is added to each round trip of transfer, tree and rclone, which then need root.
 # RANDOM_MB and LARGE_MB are the sizes of the files. The peers are taken from PATH.
 set -euo pipefail
 shopt -s inherit_errexit
@@ -27,10 +29,17 @@ finish() {
 trap finish EXIT
 cd "$work"
 mkdir mnt
+[ -z "${DELAY:-}" ] || go -C "$repository" build -o "$work/far" ./bench/far
 "$forkguard" dev up cluster --nodes 3 &>/dev/null
 nodes=$(awk "{ print \$1 }" cluster/nodes/*/pid)
 
 as() { "$forkguard" --home "cluster/users/$1" "${@:2}"; }
+# afar ADDRESSES COMMAND... runs a command DELAY away from those.
+afar() {
+  [ -n "${DELAY:-}" ] || { "${@:2}"; return; }
+  ./far -delay "$DELAY" -to "$1" "${@:2}"
+}
+far_as() { afar "$(grep -oE '127\.[0-9.]+:[0-9]+' cluster/cluster.json | sort -u | paste -sd,)" "$forkguard" --home "cluster/users/$1" "${@:2}"; }
 await() { for _ in $(seq 300); do "$@" &>/dev/null && return; sleep 0.05; done; "$@"; }
 free_port() { python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])'; }
 noise() { openssl enc -aes-128-ctr -pbkdf2 -pass "pass:$SRANDOM" </dev/zero 2>/dev/null | head -c "$1M" || true; }
@@ -129,16 +138,16 @@ part_large() {
 part_transfer() {
   noise "${LARGE_MB:-1024}" >large
   sync
-  timed put as alice put large /sent
-  timed get as carol get /sent fetched
+  timed put far_as alice put large /sent
+  timed get far_as carol get /sent fetched
   cmp large fetched
   rm large fetched
 }
 
 part_tree() {
   sync
-  timed "put -r" as alice put -r "$tree/" /tree
-  timed "get -r" as carol get -r /tree fetched
+  timed "put -r" far_as alice put -r "$tree/" /tree
+  timed "get -r" far_as carol get -r /tree fetched
   diff -r --no-dereference "$tree/" fetched
   chmod -R u+w fetched && rm -r fetched
 }
@@ -150,7 +159,7 @@ part_rclone() {
   MINIO_ROOT_USER=bench MINIO_ROOT_PASSWORD=bench-secret MINIO_BROWSER=off MINIO_UPDATE=off minio server --quiet --address "127.0.0.1:$port" minio &>minio.log &
   await curl -sf "http://127.0.0.1:$port/minio/health/cluster"
   local remote=":s3,provider=Minio,access_key_id=bench,secret_access_key=bench-secret,endpoint='http://127.0.0.1:$port':bench"
-  local copy=(env -u AWS_CA_BUNDLE rclone --config /dev/null copy --transfers 16 --checkers 16 --skip-links)
+  local copy=(afar "127.0.0.1:$port" env -u AWS_CA_BUNDLE rclone --config /dev/null copy --transfers 16 --checkers 16 --skip-links)
   sync
   timed "rclone up" "${copy[@]}" "$tree/" "$remote"
   timed "rclone down" "${copy[@]}" "$remote" fetched
@@ -188,6 +197,51 @@ part_bazel-remote() {
   await curl -sf "http://$address/status"
   load "bazel-remote, stored" PUT "http://$address"
   load "bazel-remote, hits" GET "http://$address"
+}
+
+# webdav NAME URL times a server of an empty directory.
+webdav() {
+  local curl=(curl --silent --show-error --fail) dir=$2/a/b
+  for each in a a/b a/b/cas; do "${curl[@]}" -X MKCOL "$2/$each" >/dev/null; done
+  load "$1, small PUTs" PUT "$dir"
+  load "$1, small GETs" GET "$dir"
+  load "$1, small GETs again" GET "$dir"
+  timed "$1, 10 PROPFINDs" "${curl[@]}" -X PROPFIND -H 'Depth: 1' "$dir/cas/?[1-10]" -o 'found#1'
+  timed "$1, 10 indexes" "${curl[@]}" "$dir/cas/?[1-10]" -o 'index#1'
+  for each in found10 index10; do [ "$(grep -oE '/?[0-9a-f]{64}["<]' $each | tr -d '/"<' | sort -u | wc -l)" = "${ENTRIES:-10000}" ]; done
+  noise "${LARGE_MB:-1024}" >large
+  sync
+  timed "$1, large PUT" "${curl[@]}" -T large "$dir/large"
+  timed "$1, 2000 ranges" python3 - "$dir/large" <<'END'
+import http.client, os, random, sys, urllib.parse
+url, local = urllib.parse.urlparse(sys.argv[1]), os.open("large", os.O_RDONLY)
+server = http.client.HTTPConnection(url.netloc)
+for _ in range(2000):
+    offset = random.randrange(os.fstat(local).st_size - 65536)
+    server.request("GET", url.path, headers={"Range": f"bytes={offset}-{offset + 65535}"})
+    assert server.getresponse().read() == os.pread(local, 65536, offset)
+END
+  timed "$1, large GET" "${curl[@]}" "$dir/large"
+  "${curl[@]}" "$dir/large" | cmp - large
+  rm large
+  kill $! && { wait $! || true; }
+}
+
+part_gateway() {
+  as alice mkdir /served
+  rm -f url
+  "$forkguard" --home cluster/users/alice gateway --write /served >url 2>gateway.log &
+  await test -s url
+  webdav gateway "$(<url)"
+}
+
+part_rclone-serve() {
+  local address
+  address=127.0.0.1:$(free_port)
+  mkdir served
+  rclone --config /dev/null serve webdav --addr "$address" served &>rclone.log &
+  await curl -sf "http://$address/"
+  webdav "rclone serve" "http://$address"
 }
 
 for part; do "part_$part"; done

@@ -45,7 +45,7 @@ func (s blockSource) Block(ctx context.Context, h format.Hash, size int) ([]byte
 		return f.block, nil
 	}
 	return s.memo("index", h, func() ([]byte, error) {
-		if block := cache.Get(h); block != nil {
+		if block := cache.GetSized(h, size); block != nil {
 			return block, nil
 		}
 		block, err := f.fetch(ctx, h, size)

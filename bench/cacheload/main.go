@@ -75,7 +75,7 @@ func (e entry) request(client *http.Client, method string) error {
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
-	if err == nil && (response.StatusCode != http.StatusOK || method == http.MethodGet && !bytes.Equal(answer, e.data)) {
+	if err == nil && (response.StatusCode > http.StatusCreated || method == http.MethodGet && !bytes.Equal(answer, e.data)) {
 		err = fmt.Errorf("%s %s: %s, with %d bytes", method, e.url, response.Status, len(answer))
 	}
 	return err

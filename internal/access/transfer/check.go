@@ -51,7 +51,7 @@ func Check(ctx context.Context, c *client.Client, view *client.View, name string
 
 func (k *checker) entry(name string, info client.Info) error {
 	if info.Mode.IsRegular() {
-		k.file(info.Size, func() error { return k.checkFile(name, info) })
+		k.fetch(info.Size, func() error { return k.checkFile(name, info) })
 	}
 	if !info.IsDir() {
 		return nil

@@ -90,6 +90,9 @@ func (w Walk) Directory(step func() error) { w.w.directory(step) }
 // File waits for room, and runs a step beside the caller.
 func (w Walk) File(size int64, step func() error) { w.w.file(size, step) }
 
+// Fetch is File for a step that gets a file from the servers.
+func (w Walk) Fetch(size int64, step func() error) { w.w.fetch(size, step) }
+
 // Wait returns once no step is running.
 func (w Walk) Wait() { w.w.wait() }
 

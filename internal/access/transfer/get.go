@@ -90,7 +90,7 @@ type getter struct {
 	doomed   sync.Map // of fs.FileInfo, by path: see doom
 
 	mu        sync.Mutex
-	dirs      []madeDir // each after its parent
+	dirs      []madeDir
 	extras    []localExtra
 	displaced []*displaced
 }
@@ -125,20 +125,17 @@ func GetTree(ctx context.Context, c *client.Client, view *client.View, name, loc
 	if g.root != nil {
 		defer g.root.Close()
 	}
-	g.walk = newWalk(ctx, options.Observer)
+	g.walk, g.batcher = newWalk(ctx, options.Observer), newBatcher(options.Observer)
 	g.directory(func() error { return g.getDir(name, ".", &info, g.lstat(".")) })
 	g.wait()
+	g.batcher.close()
 	g.settleDisplaced()
 	if g.mayDelete(len(g.extras)) {
 		g.deleteExtras()
 		g.wait()
 	}
 	g.discardSuccessors()
-	// Filling a directory changes its time, and needs the right to write to it.
-	for _, dir := range slices.Backward(g.dirs) {
-		err := onDisk(g.observer, func() error { return g.finishDir(dir) }) // even after a failure
-		g.do(func() error { return err })
-	}
+	g.finishDirs()
 	return g.result()
 }
 
@@ -213,14 +210,15 @@ func (g *getter) getDir(name, local string, info *client.Info, old fs.FileInfo) 
 	}
 	siblings := &siblings{root: g.root, dir: local, observer: g.observer}
 	defer siblings.close()
+	shared := &sharedDir{root: g.root, name: local}
 	for _, child := range listing.Entries {
-		g.do(func() error { return g.getEntry(name, siblings, child, wasThere) })
+		g.do(func() error { return g.getEntry(name, siblings, shared, child, wasThere) })
 	}
 	return err
 }
 
 // getEntry decides what becomes of each entry below the top.
-func (g *getter) getEntry(dir string, siblings *siblings, info *client.Info, mayBeThere bool) error {
+func (g *getter) getEntry(dir string, siblings *siblings, shared *sharedDir, info *client.Info, mayBeThere bool) error {
 	if err := checkName(dir, info.Name); err != nil {
 		return err
 	}
@@ -248,9 +246,9 @@ func (g *getter) getEntry(dir string, siblings *siblings, info *client.Info, may
 	case info.IsDir():
 		g.directory(func() error { return g.getDir(name, local, info, old) })
 	case old == nil || !old.IsDir():
-		g.file(info.Size, func() error { return g.getLeaf(local, info, old) })
+		g.fetch(info.Size, func() error { return g.getLeaf(shared, local, info, old) })
 	case g.deletes(local, true):
-		g.file(info.Size, func() error { return g.stageSuccessor(local, info) })
+		g.fetch(info.Size, func() error { return g.stageSuccessor(local, info) })
 	default:
 		return &fs.PathError{Op: "write", Path: g.path(local), Err: syscall.EISDIR}
 	}
@@ -306,6 +304,32 @@ func (g *getter) makeDir(local string, info client.Info) error {
 }
 
 func isAnothers(info fs.FileInfo) bool { return fileid.StatOf(info).IsAnothers }
+
+// finishDirs comes last, even after a failure, since filling a directory changes its time and needs the right to write to it.
+// It begins with the deepest, whose paths lead through the others.
+func (g *getter) finishDirs() {
+	var levels [][]madeDir
+	for _, dir := range g.dirs {
+		depth := strings.Count(filepath.Join("top", dir.local), string(filepath.Separator))
+		for len(levels) <= depth {
+			levels = append(levels, nil)
+		}
+		levels[depth] = append(levels[depth], dir)
+	}
+	const maxAtOnce = 8
+	for _, level := range slices.Backward(levels) {
+		var group sync.WaitGroup
+		for share := range slices.Chunk(level, len(level)/maxAtOnce+1) {
+			group.Go(func() {
+				for _, dir := range share {
+					err := onDisk(g.observer, func() error { return g.finishDir(dir) })
+					g.do(func() error { return err })
+				}
+			})
+		}
+		group.Wait()
+	}
+}
 
 func (g *getter) finishDir(dir madeDir) error {
 	return cmp.Or(

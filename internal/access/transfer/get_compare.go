@@ -14,7 +14,7 @@ import (
 )
 
 // getLeaf brings a file or a symlink up to date. old is what is there now, if anything, and no folder.
-func (g *getter) getLeaf(local string, info *client.Info, old fs.FileInfo) error {
+func (g *getter) getLeaf(dir *sharedDir, local string, info *client.Info, old fs.FileInfo) error {
 	action := Create
 	if old != nil {
 		action = Replace
@@ -22,19 +22,23 @@ func (g *getter) getLeaf(local string, info *client.Info, old fs.FileInfo) error
 			return err
 		}
 	}
-	var err error
-	if !g.DryRun {
-		err = g.place(g.ctx, local, g.client.OpenInfo(*info))
-	} else if old != nil {
-		err = onDisk(g.observer, func() error { return g.checkReplaceable(local) })
+	done := func(err error) {
+		if err == nil {
+			g.Report(newChange(action, local, info.Mode, info.Size))
+		}
+		if !errors.Is(err, errNewer) {
+			g.ended(err)
+		}
 	}
-	if errors.Is(err, errNewer) {
-		return nil
+	switch {
+	case !g.DryRun:
+		g.placeSoon(g.ctx, dir, local, g.client.OpenInfo(*info), done)
+	case old != nil:
+		done(onDisk(g.observer, func() error { return g.checkReplaceable(local) }))
+	default:
+		done(nil)
 	}
-	if err == nil {
-		g.Report(newChange(action, local, info.Mode, info.Size))
-	}
-	return err
+	return nil
 }
 
 // keep reports whether old can stay. Another user's cannot, who could change it later.

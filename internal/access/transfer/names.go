@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -27,6 +28,9 @@ type siblings struct {
 
 // fold gives the same result for any names that some disk takes for one.
 func fold(name string) string {
+	if !strings.ContainsFunc(name, func(c rune) bool { return c >= utf8.RuneSelf }) {
+		return strings.ToLower(strings.TrimRight(name, ". "))
+	}
 	return norm.NFC.String(cases.Fold().String(strings.ToUpper(strings.TrimRight(name, ". "))))
 }
 

@@ -26,6 +26,8 @@ type target struct {
 	root    *os.Root // nothing is written but through it
 	lacking sync.Map // the attributes that its disk has refused
 
+	batcher *batcher // nil if each file is synced by itself
+
 	resumes   bool // see resume.go
 	leftovers sync.Map
 }
@@ -105,6 +107,11 @@ func (t *target) explain(err error, temp, name string) error {
 	if failed, ok := err.(*os.LinkError); ok {
 		return &fs.PathError{Op: strings.TrimSuffix(failed.Op, "at"), Path: t.path(name), Err: failed.Err}
 	}
+	return t.explainFetch(err, name)
+}
+
+// explainFetch puts a file's name in an error of the client.
+func (t *target) explainFetch(err error, name string) error {
 	if errors.Is(err, client.ErrTampering) {
 		return lostBlock{fmt.Errorf("%s: %w", t.path(name), err)}
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -19,7 +19,10 @@ const (
 	maxFiles      = 64
 	maxLargeFiles = 2
 	largeFile     = 1 << 20
-	maxListers    = 16
+	maxListers    = 64
+	// A fetch holds no more than its file, so those are counted in bytes. A large one holds at most largestFetch.
+	maxFetches                = 256
+	maxFetching, largestFetch = 64 << 20, 24 << 20
 )
 
 // A walk copies one tree, many entries at a time.
@@ -28,8 +31,9 @@ type walk struct {
 	cancel   context.CancelFunc
 	observer Observer
 
-	listers, files errgroup.Group
-	large          chan struct{}
+	listers, files, fetches *workers
+	large                   chan struct{}
+	fetching                *semaphore.Weighted
 
 	failing sync.Mutex
 	err     error
@@ -38,10 +42,9 @@ type walk struct {
 }
 
 func newWalk(ctx context.Context, o Observer) *walk {
-	w := &walk{observer: o, large: make(chan struct{}, maxLargeFiles)}
+	w := &walk{observer: o, large: make(chan struct{}, maxLargeFiles), fetching: semaphore.NewWeighted(maxFetching)}
 	w.ctx, w.cancel = context.WithCancel(ctx)
-	w.listers.SetLimit(maxListers)
-	w.files.SetLimit(maxFiles)
+	w.listers, w.files, w.fetches = newWorkers(w.ctx, maxListers), newWorkers(w.ctx, maxFiles), newWorkers(w.ctx, maxFetches)
 	return w
 }
 
@@ -50,7 +53,13 @@ func (w *walk) do(step func() error) error {
 	if w.ctx.Err() != nil {
 		return nil
 	}
-	switch err := step(); {
+	w.ended(step())
+	return nil
+}
+
+// ended takes the outcome of a step, or of work that a step has left for later.
+func (w *walk) ended(err error) {
+	switch {
 	case err == nil:
 	case concernsOneEntry(err) && w.ctx.Err() == nil:
 		w.leaveOut(err)
@@ -58,7 +67,6 @@ func (w *walk) do(step func() error) error {
 		w.fail(err)
 	}
 	w.observer.Advanced(0)
-	return nil
 }
 
 // refusals are the client's errors that say nothing of the next entry.
@@ -118,7 +126,7 @@ func (e mayApply) Unwrap() []error { return []error{e.error, client.ErrMayApply}
 
 // directory runs step beside the caller if there is room, and else in its place.
 func (w *walk) directory(step func() error) {
-	if !w.listers.TryGo(func() error { return w.do(step) }) {
+	if !w.listers.try(func() { w.do(step) }) {
 		w.do(step)
 	}
 }
@@ -126,18 +134,33 @@ func (w *walk) directory(step func() error) {
 // file waits for room, and runs step beside the caller.
 func (w *walk) file(size int64, step func() error) {
 	w.observer.Found(size)
-	w.files.Go(func() error {
+	w.files.run(func() {
 		if size > largeFile {
 			w.large <- struct{}{}
 			defer func() { <-w.large }()
 		}
-		return w.do(step)
+		w.do(step)
+	})
+}
+
+// fetch is file for a step that gets a file from the servers.
+func (w *walk) fetch(size int64, step func() error) {
+	w.observer.Found(size)
+	w.fetches.run(func() {
+		held := min(size, largestFetch)
+		if held <= maxFetching/maxFetches {
+			w.do(step)
+		} else if w.fetching.Acquire(w.ctx, held) == nil {
+			defer w.fetching.Release(held)
+			w.do(step)
+		}
 	})
 }
 
 func (w *walk) wait() {
-	w.listers.Wait()
-	w.files.Wait()
+	w.listers.wait()
+	w.files.wait()
+	w.fetches.wait()
 }
 
 // result ends the walk and says how it went.

@@ -55,6 +55,14 @@ func (c *Cache) Get(h format.Hash) []byte {
 	return block
 }
 
+// GetSized is Get for a block that holds about size bytes, or any number if that is zero. It seeks no small one on the disk.
+func (c *Cache) GetSized(h format.Hash, size int) []byte {
+	if 0 < size && size < minOnDisk*15/16 {
+		return c.Peek(h)
+	}
+	return c.Get(h)
+}
+
 // Put keeps a block whose hash is known to be h. It never waits for the disk.
 func (c *Cache) Put(h format.Hash, block []byte) {
 	c.Remember(h, block)
