@@ -1,0 +1,126 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// fullness is the share of the cores beyond which no job starts. The rest is for bursts, and for fillers.
+	fullness = 0.85
+	// rampTime is how long a new job is taken to need a core, before measurements show its load.
+	rampTime = 500 * time.Millisecond
+)
+
+// A queue starts jobs while the machine has room for them, both by their usual costs and by its measured load.
+type queue struct {
+	cores   float64
+	most    int
+	waiting []*job
+	running map[*job]time.Time // since when
+}
+
+// needs is how many cores are set aside for a job.
+func (j *job) needs() float64 {
+	switch {
+	case j.class == build || j.class == filler:
+		return 0
+	case j.usual.cpu == 0:
+		return 0.6 // the average
+	default:
+		return max(j.usual.cpu.Seconds()/j.usual.wall.Seconds(), 0.2)
+	}
+}
+
+func (q *queue) run(ctx context.Context, s *scratch, r *report) {
+	q.running = map[*job]time.Time{}
+	q.add(nil)
+	ended := make(chan result)
+	tick, logTick := time.Tick(100*time.Millisecond), time.Tick(15*time.Second)
+	var m meter
+	for len(q.waiting)+len(q.running) > 0 {
+		for j := q.take(time.Now(), m.load); j != nil; j = q.take(time.Now(), m.load) {
+			j.env = append(j.env, "TMPDIR="+s.folder(j.files))
+			go func() { ended <- j.run(ctx, s.work) }()
+		}
+		select {
+		case <-tick:
+			m.sample()
+		case <-logTick:
+			r.progress(len(q.running), len(q.waiting), m.summary())
+		case e := <-ended:
+			delete(q.running, e.job)
+			if ctx.Err() != nil {
+				break
+			}
+			r.add(e)
+			if e.verdict == passed && e.job.then != nil {
+				q.add(e.job.then(e.output))
+			}
+		}
+		if ctx.Err() != nil {
+			q.waiting = nil
+		}
+	}
+}
+
+func (q *queue) add(jobs []*job) {
+	q.waiting = append(q.waiting, jobs...)
+	slices.SortStableFunc(q.waiting, func(a, b *job) int { return cmp.Compare(b.usual.wall, a.usual.wall) })
+}
+
+// take returns a job that may start now, if there is one, and counts it as running.
+func (q *queue) take(now time.Time, l load) *job {
+	i := q.choose(now, l)
+	if i < 0 {
+		return nil
+	}
+	j := q.waiting[i]
+	q.waiting = slices.Delete(q.waiting, i, i+1)
+	q.running[j] = now
+	return j
+}
+
+func (q *queue) choose(now time.Time, l load) int {
+	var reserved, young float64
+	count := map[class]int{}
+	for j, began := range q.running {
+		count[j.class]++
+		reserved += j.needs()
+		if now.Sub(began) < rampTime {
+			young++
+		}
+	}
+	first := func(classes ...class) int {
+		return slices.IndexFunc(q.waiting, func(j *job) bool { return slices.Contains(classes, j.class) })
+	}
+	if len(q.running) >= q.most {
+		return -1
+	}
+	if i := first(build, filler); i >= 0 && float64(count[build]+count[filler]) < q.cores/2 {
+		return i
+	}
+	if i := first(timed, store); i >= 0 {
+		against := count[timed] + count[store]
+		fits := reserved+q.waiting[i].needs() <= fullness*q.cores && !l.shortOfMemory
+		hasRoom := l.busyCores+young < fullness*q.cores
+		// So many run whatever else loads the machine, builds included.
+		tooFew := float64(against) < q.cores/2
+		if against == 0 || fits && (hasRoom || tooFew) {
+			return i
+		}
+		return -1
+	}
+	onlyLoneLeft := !slices.ContainsFunc(q.waiting, func(j *job) bool { return j.class != lone })
+	if !onlyLoneLeft || len(q.running) > count[lone] {
+		return -1
+	}
+	if count[lone] > 0 && float64(count[lone]+1)*8 > q.cores { // each has eight cores, or else the whole machine
+		return -1
+	}
+	return first(lone)
+}

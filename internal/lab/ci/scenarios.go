@@ -1,0 +1,118 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Lines that mark a script.
+const (
+	openBugMark = "# Open bug: expected to fail."
+	loneMark    = "# Runs alone: it loads the whole machine."
+)
+
+var limited = []string{"timeout", "--kill-after", "30", "420"}
+
+// scenarios returns the job that builds the program, after which the scripts and the Go tests of open bugs run.
+func (p *plan) scenarios() ([]*job, error) {
+	if !p.canMount {
+		fmt.Println("*** without root and /dev/fuse, THE SCENARIOS ARE NOT RUN ***")
+		return nil, nil
+	}
+	program := filepath.Join(p.scratch.work, "forkguard")
+	scripts, err := p.scripts(program)
+	if err != nil {
+		return nil, err
+	}
+	bugs, err := p.openBugs()
+	if err != nil {
+		return nil, err
+	}
+	all := slices.DeleteFunc(append(scripts, bugs...), func(j *job) bool { return !p.only.MatchString(j.name) })
+	if len(all) == 0 {
+		return nil, nil
+	}
+	// One script builds an old release, and has no network to fetch its modules with.
+	script := `go build -o "$0" ./cmd/forkguard && git archive ee36c88 go.mod go.sum | tar -xC "$1" --one-top-level=old && go -C "$1/old" mod download`
+	return []*job{p.known(job{stage: "build", name: "forkguard", class: build, args: []string{"sh", "-c", script, program, p.scratch.work},
+		then: func(string) []*job { return all }})}, nil
+}
+
+func (p *plan) scripts(program string) (jobs []*job, err error) {
+	paths, _ := filepath.Glob("internal/lab/scenarios/*.sh")
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		lines := strings.Split(string(text), "\n")
+		isOpen := slices.Contains(lines, openBugMark)
+		j := job{stage: "scenarios", name: strings.TrimSuffix(filepath.Base(path), ".sh"), files: onDisk, ownMounts: true,
+			args:  slices.Concat(limited, []string{"bash", path, program}),
+			judge: func(code int, _ string) verdict { return judgeScript(code, isOpen) }}
+		if slices.Contains(lines, loneMark) {
+			j.class = lone
+		}
+		jobs = append(jobs, p.known(j))
+	}
+	return jobs, nil
+}
+
+// judgeScript takes 0 to mean that the program behaved, 1 that it did not, 77 that this machine
+// could not test it, and anything else that the set-up failed.
+func judgeScript(code int, isOpen bool) verdict {
+	switch {
+	case code == 77:
+		return notTested
+	case code == 0 && isOpen:
+		return bugNotShown
+	case code == 0:
+		return passed
+	case code == 1 && isOpen:
+		return bugShown
+	default:
+		return failed
+	}
+}
+
+var testOrMark = regexp.MustCompile(`(?m)^func (Test\w*)\(|^\topenbug\.Expect\(`)
+
+// openBugs returns a job for each Go test that calls openbug.Expect.
+func (p *plan) openBugs() (jobs []*job, err error) {
+	for _, pkg := range p.packages {
+		files, _ := filepath.Glob(pkg + "/*_test.go")
+		for _, file := range files {
+			text, err := os.ReadFile(file)
+			if err != nil {
+				return nil, err
+			}
+			var name string
+			for _, match := range testOrMark.FindAllStringSubmatch(string(text), -1) {
+				if match[1] != "" {
+					name = match[1]
+					continue
+				}
+				jobs = append(jobs, p.known(job{stage: "scenarios", name: name, files: onDisk, ownMounts: true, env: []string{"FORKGUARD_OPEN_BUGS=1"}, judge: judgeOpenBug,
+					args: slices.Concat(limited, []string{"go", "test", "-tags=slow", "-vet=off", "-count=1", "-v", "-run", "^" + name + "$", pkg})}))
+			}
+		}
+	}
+	return jobs, nil
+}
+
+func judgeOpenBug(code int, output string) verdict {
+	switch {
+	case strings.Contains(output, "THE BUG SHOWED: "):
+		return bugShown
+	case code == 0 && strings.Contains(output, "\n--- PASS: "):
+		return bugNotShown
+	default:
+		return failed
+	}
+}
