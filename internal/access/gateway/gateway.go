@@ -139,6 +139,9 @@ func (x *exchange) dav(w http.ResponseWriter, name string) error {
 		}
 		r.Body = io.NopCloser(bytes.NewReader(body))
 	}
+	if r.Method == "MOVE" && r.Header.Get("Overwrite") == "" { // Package webdav has the wrong default.
+		r.Header.Set("Overwrite", "T")
+	}
 	var locks webdav.LockSystem = &x.locks
 	if r.Method == "LOCK" || r.Method == "UNLOCK" {
 		locks = x.locks.LockSystem
@@ -208,6 +211,9 @@ func (x *exchange) checkConditions(name string) error {
 	match, noneMatch := header.Values("If-Match"), header.Values("If-None-Match")
 	if match == nil {
 		match = tagsOfIf(header.Get("If"))
+		if onlyTags.MatchString(header.Get("If")) { // Package webdav would demand a lock token too.
+			header.Del("If")
+		}
 	}
 	since, dateErr := http.ParseTime(header.Get("If-Unmodified-Since"))
 	if match == nil && noneMatch == nil && dateErr != nil {
@@ -232,8 +238,9 @@ func (x *exchange) checkConditions(name string) error {
 }
 
 var (
-	ifList = regexp.MustCompile(`\((?:<[^>]*>|\[[^\]]*\]|[^)])*\)`)
-	ifTag  = regexp.MustCompile(`(?i)(not\s*)?(?:<[^>]*>|\[([^\]]*)\])`)
+	ifList   = regexp.MustCompile(`\((?:<[^>]*>|\[[^\]]*\]|[^)])*\)`)
+	onlyTags = regexp.MustCompile(`^(\s*\(\s*\[[^\]]+\]\s*\))+\s*$`)
+	ifTag    = regexp.MustCompile(`(?i)(not\s*)?(?:<[^>]*>|\[([^\]]*)\])`)
 )
 
 // tagsOfIf returns the ETags of which WebDAV's own header demands one, or nil. Package webdav looks only at its lock tokens.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # WebDAV takes a MOVE with no Overwrite header for one that may replace, and lets a PUT pass whose If header has the file's ETag.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 for name in new old other; do echo $name | as alice put - /d/$name || exit 2; done
 mkfifo $T/url; "$FG" --home $C/users/alice gateway --write /d >$T/url & PIDS="$PIDS $!"; disown
