@@ -56,6 +56,9 @@ func (r *run) list(ctx context.Context) error {
 	if r.saved.tree == nil {
 		return nil
 	}
+	if err := r.checkSameTop(r.saved.tree.Top()); err != nil {
+		return err
+	}
 	top.Now[plan.Saved] = savedState(new(r.saved.tree.Top()))
 	if !r.recall(ctx, top, "") {
 		if err := r.holdStill(ctx); err != nil {
@@ -85,7 +88,10 @@ func (r *run) holdStill(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.saved.ask(ctx, view, r.top)
+	if err := r.saved.ask(ctx, view, r.top); err != nil {
+		return err
+	}
+	return r.checkSameTop(r.saved.tree.Top())
 }
 
 // recall takes a directory's entries from the agreement, if its hash is the agreed one.

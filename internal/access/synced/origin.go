@@ -1,6 +1,8 @@
 package synced
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -11,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/sys/durable"
 	"forkguard.dev/forkguard/internal/sys/fileid"
@@ -55,7 +58,7 @@ func (r *run) adoptRecord(local *scanned) error {
 	case writes < known.origin.writes: // The servers may have gone back with it, and no alarm would say so.
 		r.Say("this device's home is from before the last sync" + keepsAll)
 	case len(known.top.Children) > 0 && (r.saved.tree == nil || r.saved.tree.Top().ID != known.id):
-		return fmt.Errorf("%s has been moved, removed or replaced: %w", r.top, ErrMissing)
+		return r.errReplaced()
 	case !isSameLock || writes > known.origin.writes+1: // A kill can come between the home's count and one write.
 		return r.adoptCopy(local, here)
 	default:
@@ -67,6 +70,26 @@ func (r *run) adoptRecord(local *scanned) error {
 	known.origin = here
 	known.restart(r.top, generation)
 	return nil
+}
+
+func (r *run) errReplaced() error {
+	return fmt.Errorf("%s has been moved, removed or replaced: %w", r.top, ErrMissing)
+}
+
+// checkSameTop is for each later answer of a run. Another directory of that name would look like the removal of all files.
+func (r *run) checkSameTop(top client.Info) error {
+	if top.ID != r.record.id && !r.DryRun {
+		return r.errReplaced()
+	}
+	return nil
+}
+
+func (r *run) askIfSameTop(ctx context.Context) error {
+	top, err := r.client.Stat(ctx, r.top)
+	if errors.Is(err, client.ErrNotExist) {
+		return r.errReplaced()
+	}
+	return cmp.Or(err, r.checkSameTop(top))
 }
 
 // adoptCopy is for a folder that has been copied or restored. That may still be going on, and its files may be older than its record.

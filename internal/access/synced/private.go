@@ -81,3 +81,55 @@ func (r *run) checkPrivateStays(ctx context.Context, dir *plan.Entry, prefix str
 	}
 	return nil
 }
+
+// checkNoneLeavesPrivate fails if a file of a private directory has turned up outside it, as when that is moved aside and another gets its name.
+func (r *run) checkNoneLeavesPrivate(steps []plan.Step) error {
+	arrivals := map[plan.Mark][]string{}
+	for _, s := range steps {
+		now, agreed := s.Entry.Now[plan.Local], s.Entry.Agreed[plan.Local]
+		isSent := s.Op == plan.Copy && s.To == plan.Saved || s.Op == plan.Compare || s.Op == plan.MoveAside
+		if isSent && now.Kind == plan.File && identityOf(now) != identityOf(agreed) {
+			arrivals[identityOf(now)] = append(arrivals[identityOf(now)], s.Path)
+		}
+	}
+	for dir := range r.record.private {
+		name, isBelow := strings.CutPrefix(dir, strings.TrimSuffix(r.top, "/")+"/")
+		if !isBelow || len(arrivals) == 0 {
+			continue
+		}
+		e := r.record.top
+		for part := range strings.SplitSeq(name, "/") {
+			if e != nil {
+				e = e.Child(part)
+			}
+		}
+		if moved := movedOut(e, name+"/", arrivals); moved != "" {
+			return fmt.Errorf("%s has come from %s, which has readers of its own, so nothing was changed: "+
+				"move it back, or out of the folder, or replace it by a copy to let others read it", r.local(moved), r.local(name))
+		}
+	}
+	return nil
+}
+
+// identityOf returns what a local file keeps when it is moved. Its inode alone may be given to the next file.
+func identityOf(s plan.State) plan.Mark {
+	return plan.Mark{ID: s.Mark.ID, Size: s.Mark.Size, ModTime: s.Mark.ModTime}
+}
+
+// movedOut returns a path without the prefix at which a file that was agreed at or below e has arrived, or "".
+func movedOut(e *plan.Entry, prefix string, arrivals map[plan.Mark][]string) string {
+	if e == nil {
+		return ""
+	}
+	for _, name := range arrivals[identityOf(e.Agreed[plan.Local])] {
+		if e.Agreed[plan.Local].Kind == plan.File && !strings.HasPrefix(name, prefix) {
+			return name
+		}
+	}
+	for _, child := range e.Children {
+		if name := movedOut(child, prefix, arrivals); name != "" {
+			return name
+		}
+	}
+	return ""
+}

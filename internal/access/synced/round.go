@@ -59,6 +59,14 @@ func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
 	if len(steps) == 0 {
 		return nil
 	}
+	if err := r.checkNoneLeavesPrivate(steps); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(steps, func(s plan.Step) bool { return s.Op == plan.Remove && s.To == plan.Local }) {
+		if err := r.askIfSameTop(ctx); err != nil { // A listing that the home has lost is fetched by its path.
+			return err
+		}
+	}
 	var early, makes, late [2][]*plan.Step
 	for i := range steps {
 		switch s := &steps[i]; {

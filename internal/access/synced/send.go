@@ -130,6 +130,12 @@ func (r *round) save(ctx context.Context, batch []edit) {
 		return
 	}
 	err := r.apply(ctx, batch)
+	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrNotExist) {
+		if err := r.askIfSameTop(ctx); err != nil {
+			r.walk.Fail(err)
+			return
+		}
+	}
 	if errors.Is(err, client.ErrOverQuota) {
 		if removals := r.originalsOf(ctx, batch); len(removals) > 0 {
 			err = r.apply(ctx, append(removals, batch...))
@@ -170,7 +176,8 @@ func (r *round) apply(ctx context.Context, batch []edit) error {
 		r.walk.Fail(err)
 		return errEnded
 	}
-	var changes []client.Change
+	changes := r.inSameTop()
+	last := len(changes) - 1
 	for _, e := range batch {
 		changes = append(changes, e.changes...)
 	}
@@ -182,7 +189,6 @@ func (r *round) apply(ctx context.Context, batch []edit) error {
 	if err != nil && !transfer.ConcernsOneEntry(err) {
 		return err // The next run settles them.
 	}
-	last := -1
 	for _, e := range batch {
 		if err != nil {
 			r.record.agree(e.Path, e.Entry, e.Entry.Agreed)
@@ -195,6 +201,14 @@ func (r *round) apply(ctx context.Context, batch []edit) error {
 		r.record.agree(e.Path, e.Entry, e.agreed)
 	}
 	return err
+}
+
+// inSameTop returns the condition that keeps an update out of another directory of the top's name.
+func (r *round) inSameTop() []client.Change {
+	if r.top == "/" {
+		return nil
+	}
+	return []client.Change{client.Check(r.top).IfID(r.record.id)}
 }
 
 // ifRefuted makes a race of a refusal which shows that a colleague has been first.

@@ -468,3 +468,69 @@ func TestARenameNeedsNoRoomInTheQuota(t *testing.T) {
 		t.Errorf("bob has %q", slices.Sorted(maps.Keys(bob.files())))
 	}
 }
+
+func TestADirectoryThatIsReplacedDuringARunIsLeftAlone(t *testing.T) {
+	for _, point := range []string{"calm", "apply", "applied"} {
+		faketime.Run(t, point, func(t *testing.T) {
+			alice, bob := twoInStep(t, "keep", "junk", "edited")
+			alice.write("edited", "by alice")
+			alice.sync()
+			bob.write("edited", "by bob") // which takes a second round
+			bob.write("new", "new")
+			bob.remove("junk")
+			bob.at(point, func() {
+				_, err := alice.client.Apply(t.Context(), client.Rename("/team", "/archive"), client.Mkdir("/team", client.Attr{}))
+				must(t, err)
+			})
+			_, err := bob.try(t.Context())
+			_, strays, _ := alice.client.ReadDir(t.Context(), "/team")
+			if files := bob.files(); !errors.Is(err, ErrMissing) || len(strays) > 0 || files["keep"] != "keep" || files["new"] != "new" {
+				t.Errorf("after %v, bob has %q, and the new directory has %d entries", err, files, len(strays))
+			}
+		})
+	}
+}
+
+func TestFilesDoNotMoveOutOfAPrivateDirectory(t *testing.T) {
+	for _, isProtected := range []bool{false, true} {
+		alice, bob := twoInStep(t, "open")
+		_, err := alice.client.Apply(t.Context(), client.Mkdir("/team/keys", client.Attr{}))
+		must(t, err)
+		must(t, alice.client.SetRule(t.Context(), client.Rule{Path: "/team/keys", Readers: []string{"alice"}, Writers: []string{"alice"}, Protected: isProtected}))
+		alice.sync()
+		alice.write("keys/release", "secret")
+		alice.syncs("saved create keys/release")
+
+		must(t, os.Rename(alice.path("keys"), alice.path("old")))
+		alice.write("keys/release", "the next secret")
+		if changes, err := alice.try(t.Context()); err == nil || len(changes) > 0 {
+			t.Fatalf("the changes are %q, and the error is %v", changes, err)
+		}
+		must(t, os.Rename(alice.path("old"), alice.path("keys/old")))
+		must(t, os.Rename(alice.path("open"), alice.path("keys/open")))
+		alice.sync()
+		if _, _, err := bob.client.ReadFile(t.Context(), "/team/keys/old/release"); !errors.Is(err, client.ErrPermission) {
+			t.Errorf("bob's read has ended with %v", err)
+		}
+	}
+}
+
+func TestTheTopMayBeProtectedOrLieBelowWhatOnlyOthersWrite(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		both := newMachines(t, "alice", "bob")
+		alice, bob := both[0].client, both[1]
+		_, err := alice.Apply(t.Context(), client.Mkdir("/open", client.Attr{}), client.Mkdir("/safe", client.Attr{}))
+		must(t, err)
+		must(t, alice.SetRule(t.Context(), client.Rule{Path: "/open", Writers: []string{"bob"}}))
+		must(t, alice.SetRule(t.Context(), client.Rule{Path: "/safe", Writers: []string{"bob"}, Protected: true}))
+		must(t, alice.SetRule(t.Context(), client.Rule{Path: "/", Readers: []string{client.Everyone}, Writers: []string{"alice"}}))
+		for _, top := range []string{"/open", "/safe", "/safe/inner"} {
+			bob.dir = t.TempDir()
+			bob.write("file", top)
+			must(t, Run(t.Context(), bob.client, bob.dir, top, bob.Options))
+			if text, _, err := alice.ReadFile(t.Context(), top+"/file"); string(text) != top {
+				t.Errorf("%s holds %q: %v", top, text, err)
+			}
+		}
+	})
+}

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # In her synced folder, Alice moves a private directory aside and makes a new one of its name. Bob must not get its files.
 # CONTROL=1: she makes no new one.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 as alice mkdir -p /team/keys && as alice rule set /team/keys --readers alice >/dev/null || exit 2
 echo secret | as alice put - /team/keys/release && as alice sync $T/folder /team || exit 2
