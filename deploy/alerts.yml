@@ -47,7 +47,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs but is not ready"
       - alert: ForkguardDiskFilling
-        expr: forkguard_node_disk_free_bytes / forkguard_node_disk_bytes < 0.15
+        expr: forkguard_node_disk_free_bytes / forkguard_node_disk_bytes < 0.15 or forkguard_node_block_disks_free_bytes / forkguard_node_block_disks_bytes < 0.15
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -58,6 +58,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} refuses new data"
+      - alert: ForkguardDiskOut
+        expr: forkguard_node_block_disks_out > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} goes on without {{ $value }} of its disks"
       - alert: ForkguardBlocksShortOfCopies
         expr: forkguard_node_blocks_unsettled > 0
         for: 1h

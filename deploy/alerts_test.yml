@@ -16,6 +16,7 @@ tests:
       - {series: 'forkguard_node_disk_bytes{job="forkguard-node",instance="a"}', values: 100x120}
       - {series: 'forkguard_node_disk_free_bytes{job="forkguard-node",instance="a"}', values: 50x29 10x90}
       - {series: 'forkguard_node_disk_full{job="forkguard-node",instance="a"}', values: 0x29 1x90}
+      - {series: 'forkguard_node_block_disks_out{job="forkguard-node",instance="a"}', values: 0x29 1x90}
       - {series: 'forkguard_node_blocks_unsettled{job="forkguard-node",instance="a"}', values: 0x29 7x90}
       - {series: 'forkguard_node_blocks_damaged_total{job="forkguard-node",instance="a"}', values: 0x29 0+1x90}
       - {series: 'forkguard_node_collection_failing{job="forkguard-node",instance="a"}', values: 0x29 1x90}
@@ -36,6 +37,7 @@ tests:
           - {labels: '{alertname="ForkguardNodeBehind"}', value: 1}
           - {labels: '{alertname="ForkguardDiskFilling"}', value: 1}
           - {labels: '{alertname="ForkguardDiskFull"}', value: 1}
+          - {labels: '{alertname="ForkguardDiskOut"}', value: 1}
           - {labels: '{alertname="ForkguardBlocksShortOfCopies"}', value: 1}
           - {labels: '{alertname="ForkguardDiskCorrupting"}', value: 1}
           - {labels: '{alertname="ForkguardNotCollecting"}', value: 1}

@@ -11,7 +11,7 @@ import (
 
 func init() {
 	register(groupServers, newServe, newNode, newFound)
-	registerUnder("node", newNodeInit, newNodeRun, newNodeBegin)
+	registerUnder("node", newNodeInit, newNodeInitDisk, newNodeRun, newNodeBegin)
 }
 
 func newNode(*app) *cobra.Command {
@@ -43,6 +43,35 @@ has a zone, the name ends with /ZONE.`,
 	cmd.Flags().StringVar(&zone, "zone", "", zoneFlagHelp)
 	cmd.MarkFlagRequired("addr")
 	return cmd
+}
+
+func newNodeInitDisk(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "init-disk DIR FOLDER",
+		Short: "Label a new disk, so that a node keeps blocks there",
+		Long: `Label FOLDER, where a disk is mounted, as one of the disks of the node in DIR.
+A node writes only to a disk with its label, and so never into an empty mount point.
+If 'disks' in DIR/node.toml names FOLDER, a node that runs takes it into use by itself.
+
+Run this as the node's user, and never in a script that runs at each start.`,
+		Example: "  forkguard node init-disk /var/lib/forkguard /mnt/a",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			config, err := a.nodeConfig(args[0], serve.Config{})
+			if err != nil {
+				return err
+			}
+			folder, err := a.local(args[1])
+			if err != nil {
+				return err
+			}
+			isNamed, err := config.InitDisk(folder)
+			if err == nil && !isNamed {
+				a.say("Now add it to 'disks' in the node's node.toml, and restart the node.")
+			}
+			return err
+		},
+	}
 }
 
 func newNodeBegin(a *app) *cobra.Command {
@@ -111,11 +140,16 @@ func newNodeRun(a *app) *cobra.Command {
 func folderFlags(cmd *cobra.Command, given *serve.Config) {
 	cmd.Flags().StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' wrote (default DIR/genesis)")
 	cmd.Flags().StringVar(&given.Data, "data", "", "the `folder` for all that the node stores (default DIR/data)")
+	cmd.Flags().StringSliceVar(&given.Disks, "disks", nil, "`folders` on further disks, for the blocks")
 }
 
 // nodeConfig reads the configuration in a node's folder, and overrides the fields that flags have given.
 func (a *app) nodeConfig(dir string, given serve.Config) (*serve.Config, error) {
-	for _, path := range []*string{&dir, &given.Genesis, &given.Data} {
+	paths := []*string{&dir, &given.Genesis, &given.Data}
+	for i := range given.Disks {
+		paths = append(paths, &given.Disks[i])
+	}
+	for _, path := range paths {
 		if *path == "" {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/server/raftlog"
@@ -22,7 +23,8 @@ import (
 // Node adds a node's /metrics, /healthz, /readyz and /debug/pprof to mux.
 func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
 	handle(mux, collector{"forkguard_node_", func() []metric {
-		return slices.Concat(nodeMetrics(n.Stats(), dataDir), countMetrics(n.Frontend().Census.Latest()), workMetrics())
+		stats := n.Stats()
+		return slices.Concat(nodeMetrics(stats, dataDir), diskMetrics(stats.Blocks.Disks), countMetrics(n.Frontend().Census.Latest()), workMetrics())
 	}},
 		func() bool { return !n.Stats().Log.Stopped },
 		func(context.Context) error {
@@ -65,7 +67,7 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 		{"voids_total", float64(front.Voids), "Updates that were ordered as not saved."},
 		{"replayed_epochs_total", float64(front.Replayed), "Epochs sent to clients to replay."},
 		{"peers_down", float64(blocks.NodesDown), "Other nodes that do not answer."},
-		{"blocks", float64(blocks.Blocks), "Blocks on this disk."},
+		{"blocks", float64(blocks.Blocks), "Blocks on its disks."},
 		{"block_bytes", float64(blocks.Bytes), "Their size, with garbage not yet cleared."},
 		{"blocks_unsettled", float64(blocks.Unsettled), "Blocks that the last repair could not bring to all their owners."},
 		{"repair_rounds_total", float64(blocks.RepairRounds), "Times that repair has gone over this node's blocks."},
@@ -76,8 +78,24 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 		{"collection_failing", boolValue(s.CollectionFailing), "1 if the last round of garbage collection failed."},
 		{"drained", boolValue(s.Drained()), "1 if the node is leaving, and others have its blocks and its vote."},
 		{"disk_full", boolValue(blocks.Full), "1 if the disk is down to its reserve."},
-		{"disk_bytes", float64(size), "Size of the disk."},
-		{"disk_free_bytes", float64(free), "Free space on the disk."},
+		{"disk_bytes", float64(size), "Size of the disk with its data folder."},
+		{"disk_free_bytes", float64(free), "Free space on that disk."},
+	}
+}
+
+func diskMetrics(further []disks.Disk) []metric {
+	var out, size, free int64
+	for _, d := range further {
+		if d.Trouble != nil {
+			out++
+		}
+		size, free = size+d.Size, free+d.Free
+	}
+	return []metric{
+		{"block_disks", float64(len(further)), "Further disks in its settings."},
+		{"block_disks_out", float64(out), "Those that have failed, or are not mounted."},
+		{"block_disks_bytes", float64(size), "Size of those that work."},
+		{"block_disks_free_bytes", float64(free), "Free space on those that work."},
 	}
 }
 

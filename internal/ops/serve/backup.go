@@ -59,6 +59,11 @@ func (c *Config) Restore(ctx context.Context, dir string, ownShare bool, progres
 		return backup.Summary{}, err
 	}
 	t.OwnShare = ownShare
+	var n node.Config
+	if err := c.checkDisks(&n); err != nil {
+		return backup.Summary{}, err
+	}
+	t.Disks = n.Disks
 	t.Restoring = func(b backup.Contents) (backup.Seeding, error) {
 		restored := t.folder.Restored(b)
 		plan := rebuild.PlanAlone(restored)

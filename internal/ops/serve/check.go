@@ -54,7 +54,7 @@ const maxWarmHistory = 365 * 24 * time.Hour
 // check returns what a node needs, or all that is wrong. It writes nothing.
 func (c *Config) check() (n node.Config, level slog.Level, err error) {
 	n = node.Config{KeyFile: c.path("key"), DataDir: c.path(c.Data), FailureZone: format.FailureZone(c.Zone)}
-	problems := []error{checkAddr("listen", c.Listen), checkZone(c.Zone), c.checkMembership(&n), c.checkS3(&n)}
+	problems := []error{checkAddr("listen", c.Listen), checkZone(c.Zone), c.checkMembership(&n), c.checkS3(&n), c.checkDisks(&n)}
 	if info, err := os.Stat(n.DataDir); c.Data == "" || err == nil && !info.IsDir() {
 		problems = append(problems, badField("data", "%q is not a folder", c.Data, "name one, or leave the field out"))
 	} else if err := writable(n.DataDir); err != nil {

@@ -29,6 +29,8 @@ type Config struct {
 	Genesis string   `toml:"genesis"`
 	Data    string   `toml:"data"`
 	Join    []string `toml:"join"`
+	// Disks are folders on further disks, which take the blocks. Each needs InitDisk first.
+	Disks []string `toml:"disks"`
 	// Zone is the failure zone that the node's name gives to the policy. The node reports it if the policy has another.
 	Zone string `toml:"zone"`
 	// Monitor serves the metrics and health checks that alerts need, and profiles; no gain was measured. It is off
@@ -68,6 +70,7 @@ zone = %q
 
 # genesis = "genesis"         # the file that "forkguard found" wrote
 # data = "data"               # all that this node stores
+# disks = ["/mnt/a"]          # further disks for the blocks; give each "forkguard node init-disk"
 # join = ["KEY@HOST:PORT"]    # for a node added later: every node, in order
 # monitor = "127.0.0.1:7401"  # serves /metrics, /healthz and /readyz
 # log_format = "text"         # or "json"
@@ -174,6 +177,9 @@ func (c *Config) Override(given Config) {
 	c.LogFormat = cmp.Or(given.LogFormat, c.LogFormat)
 	c.LogLevel = cmp.Or(given.LogLevel, c.LogLevel)
 	c.WarmHistory = cmp.Or(given.WarmHistory, c.WarmHistory)
+	if given.Disks != nil {
+		c.Disks = given.Disks
+	}
 	if given.Join != nil {
 		c.Join = given.Join
 	}

@@ -41,6 +41,8 @@ type Job struct {
 	Dir     string // of the backup
 	Key     format.PrivateKey
 	Genesis *format.Genesis
+	// Disks are the node's further ones, which a restore fills.
+	Disks []string
 	// Progress is told of the bytes copied, from many goroutines.
 	Progress func(bytes int64)
 	// Patience is how long a backup asks again while no node gives its ledger, as during an election.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
@@ -46,6 +48,10 @@ type Seeding struct {
 func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	if entries, _ := os.ReadDir(data); slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }) {
 		return s, fmt.Errorf("%s is not empty: stop every node, and move each one's data aside first", data)
+	}
+	room, err := j.roomOnDisks()
+	if err != nil {
+		return s, err
 	}
 	source, err := pack.Open(readOnly{vfs.Default}, filepath.Join(j.Dir, "blocks"))
 	if err != nil {
@@ -80,7 +86,7 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	// A node cannot be sure that it knows of them, since its list may be an old copy.
 	takesAll := !j.OwnShare && len(then.Rank(format.Hash{})) > blockrpc.Replicas
 	owns := func(h format.Hash) bool { return takesAll || isOwner(h, then, self) || isOwner(h, remaining, self) }
-	if !hasRoom(data, source, owns, takesAll) {
+	if !hasRoom(data, room, source, owns, takesAll) {
 		return s, errNoRoom(data, takesAll)
 	}
 	marker := filepath.Join(data, unfinishedFile)
@@ -107,8 +113,20 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	return s, cmp.Or(os.Remove(marker), durable.SyncDir(data))
 }
 
+// roomOnDisks fails unless the further disks are ready and empty. The restored node would free the blocks of a later history as garbage.
+func (j *Job) roomOnDisks() (room uint64, err error) {
+	for _, folder := range j.Disks {
+		free, err := disks.RoomIfEmpty(vfs.Default, folder, j.Key.Public())
+		if err != nil {
+			return 0, fmt.Errorf("the disk %s: %w", folder, err)
+		}
+		room += uint64(free)
+	}
+	return room, nil
+}
+
 // hasRoom reports whether the blocks fit. A node that could do with fewer leaves a quarter of the free space to the ledger and the log.
-func hasRoom(data string, source *pack.Store, owns func(format.Hash) bool, takesAll bool) bool {
+func hasRoom(data string, onDisks uint64, source *pack.Store, owns func(format.Hash) bool, takesAll bool) bool {
 	var size uint64
 	for info := range source.All() {
 		if owns(info.Hash) {
@@ -119,7 +137,7 @@ func hasRoom(data string, source *pack.Store, owns func(format.Hash) bool, takes
 	if takesAll {
 		usage.AvailBytes -= usage.AvailBytes / 4
 	}
-	return err != nil || size <= usage.AvailBytes
+	return err != nil || size <= usage.AvailBytes+onDisks
 }
 
 func errNoRoom(data string, takesAll bool) error {
@@ -187,7 +205,7 @@ func (j *Job) openCopy(ctx context.Context, to store.Options) (*ledger.Ledger, e
 }
 
 func (j *Job) restoreBlocks(ctx context.Context, source *pack.Store, dir string, owns func(format.Hash) bool, s *Summary) (err error) {
-	store, err := pack.Open(vfs.Default, dir)
+	store, err := disks.Open(disks.Config{FS: vfs.Default, Home: dir, Folders: j.Disks, Owner: j.Key.Public(), Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}
@@ -205,6 +223,12 @@ func (j *Job) restoreBlocks(ctx context.Context, source *pack.Store, dir string,
 		}
 		s.Blocks, s.Bytes = s.Blocks+1, s.Bytes+int64(len(block))
 		j.Progress(int64(len(block)))
+	}
+	if err := store.Sync(); err != nil {
+		return err
+	}
+	if store.Setbacks() != (disks.Setbacks{}) {
+		return errors.New("one of the node's disks has failed; empty its data and its disks, and try again")
 	}
 	if source.Skipped() > 0 { // countMissing would take its blocks for restored
 		return fmt.Errorf("a pack in %s could no longer be read; empty the node's data and try again", j.Dir)

@@ -32,7 +32,7 @@ func TestARestoreFailsIfAPackBecomesUnreadable(t *testing.T) {
 	defer source.Close()
 	reads.On()
 
-	j := &Job{Progress: func(int64) {}}
+	j := &Job{Key: format.NewPrivateKey([32]byte{1}), Progress: func(int64) {}}
 	var restored Summary
 	err := j.restoreBlocks(t.Context(), source, t.TempDir(), func(format.Hash) bool { return true }, &restored)
 	if err == nil || !strings.Contains(err.Error(), "could no longer be read") {

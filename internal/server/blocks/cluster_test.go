@@ -40,6 +40,7 @@ type testNode struct {
 	endpoint  *wire.Endpoint
 	fs        vfs.FS
 	dir       string
+	disks     []string
 	ranBefore bool
 	added     bool
 	serving   atomic.Pointer[Store]
@@ -106,7 +107,7 @@ func (c *cluster) add() *testNode {
 
 func (c *cluster) start(n *testNode) {
 	var err error
-	n.Store, err = open(Config{Dir: n.dir, Self: n.ID, RanBefore: n.ranBefore, Added: n.added, Endpoint: n.endpoint, S3: c.s3, CutOff: n.cutOff, CatchUp: n.catchUp, Voters: c.voters, IndexMemory: c.indexMemory}, n.fs, c.timing)
+	n.Store, err = open(Config{Dir: n.dir, Disks: n.disks, Key: n.Node.Key, Self: n.ID, RanBefore: n.ranBefore, Added: n.added, Endpoint: n.endpoint, S3: c.s3, CutOff: n.cutOff, CatchUp: n.catchUp, Voters: c.voters, IndexMemory: c.indexMemory}, n.fs, c.timing)
 	c.must(err)
 	n.serving.Store(n.Store)
 	c.announce()

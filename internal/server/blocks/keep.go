@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
@@ -68,7 +69,7 @@ type unsynced struct {
 
 type keptWrite struct {
 	blocks   []pack.Block
-	setbacks int64 // the disk's, before the write
+	setbacks disks.Setbacks // as they were before the write
 }
 
 func (u *unsynced) add(w keptWrite) {
@@ -157,14 +158,26 @@ func (s *Store) Sync() error {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	s.settleUnconfirmed()
+	err := s.syncKept()
+	for err == errDiskLost { // the other disks take its blocks
+		err = s.syncKept()
+	}
+	return diskError(err)
+}
+
+func (s *Store) syncKept() error {
 	if err := s.unwritten.flush(s.writeUnsynced); err != nil {
-		return diskError(err)
+		return err
 	}
 	writes := s.unsynced.take()
 	err := s.writes.do(s.disk.Sync)
 	setbacks := s.disk.Setbacks()
 	for _, w := range writes {
-		if w.setbacks != setbacks {
+		switch {
+		case w.setbacks.Disks != setbacks.Disks:
+			s.unwritten.add(w.blocks)
+			err = cmp.Or(err, errDiskLost)
+		case w.setbacks != setbacks:
 			s.unwritten.add(w.blocks)
 			err = cmp.Or(err, errSetback)
 		}
@@ -172,7 +185,10 @@ func (s *Store) Sync() error {
 	if err != nil {
 		s.repairEverywhere()
 	}
-	return diskError(err)
+	return err
 }
 
-var errSetback = errors.New("a sync of the blocks has failed, so some must be written again")
+var (
+	errSetback  = errors.New("a sync of the blocks has failed, so some must be written again")
+	errDiskLost = errors.New("a disk has been lost, so some blocks must be written again")
+)

@@ -53,7 +53,7 @@ func (s *Store) SetMembers(nodes []format.Node) {
 	}
 	v := newMembership(nodes, s.Self)
 	if old.leaving && !v.leaving {
-		s.refillAfterDraining()
+		s.refillAsEmptied()
 	}
 	s.members.Store(v)
 	s.watcher.upsets.Add(1)

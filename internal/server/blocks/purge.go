@@ -35,13 +35,10 @@ func (s *Store) Erase(ctx context.Context, some []format.Hash) error {
 		s.cache.Invalidate(h)
 	}
 	err := s.Sync() // so that none waits in memory for the disk
-	disks := []*pack.Store{s.disk}
-	if s.remote != nil {
-		disks = append(disks, s.remote.cache, s.remote.trash.Store)
-	}
 	s.walking.Lock()
-	for _, disk := range disks {
-		err = errors.Join(err, disk.Erase(ctx, s.IsPurged, s.pace))
+	err = errors.Join(err, s.disk.Erase(ctx, s.IsPurged, s.pace))
+	if s.remote != nil {
+		err = errors.Join(err, s.remote.cache.Erase(ctx, s.IsPurged, s.pace), s.remote.trash.Erase(ctx, s.IsPurged, s.pace))
 	}
 	s.walking.Unlock()
 	if s.remote == nil {

@@ -25,7 +25,7 @@ type refilling struct {
 	asking   map[format.NodeID]bool
 	answered map[format.NodeID]bool // have fulfilled the request
 	over     bool
-	emptied  bool // the node has lost its disk or has drained, and no refill has been over since
+	emptied  bool // the node has lost a disk or has drained, and no refill has been over since
 
 	blank       atomic.Bool // it is emptied, or new and has had no refill
 	startedOld  atomic.Bool // see NoteWentBack
@@ -109,8 +109,8 @@ func (s *Store) Refill() {
 	s.repairEverywhere()
 }
 
-// refillAfterDraining is for a node that owns blocks again, after it has given its own away. It is as good as emptied.
-func (s *Store) refillAfterDraining() {
+// refillAsEmptied is for a node that has lost one of its disks, or owns blocks again after it has given its own away.
+func (s *Store) refillAsEmptied() {
 	r := &s.refilling
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -84,7 +85,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 
 // cacheOnDisk caches a block on disk, if that works.
 func (s *Store) cacheOnDisk(h format.Hash, block []byte) {
-	if s.fits(len(block)) && !s.atIndexLimit(s.remote.cache) {
+	if s.disk.HomeFits(len(block)) && !s.atIndexLimit(s.remote.cache) {
 		s.remote.cache.Write([]pack.Block{{Hash: h, Data: block}})
 	}
 }
@@ -211,14 +212,13 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 		s.remote.cache.Drop(h, time.Now())
 		s.counts.swept.Add(1)
 	}
-	s.leftGarbage.Store(false)
 	sweep.Left = func(h format.Hash) {
 		if !live(h) {
 			s.leftGarbage.Store(true)
 		}
 	}
-	for _, waiting := range []*pack.Store{s.disk, s.remote.trash.Store} {
-		for b := range waiting.All() {
+	for _, waiting := range []iter.Seq[pack.Info]{s.disk.All(), s.remote.trash.All()} {
+		for b := range waiting {
 			if b.Used.Before(unusedSince) {
 				sweep.Left(b.Hash)
 			}

@@ -303,7 +303,7 @@ func (s *Store) hold(blocks []pack.Block) error {
 	if v.leaving {
 		return errLeaving
 	}
-	full := !s.fits(sizeOf(blocks)) || s.indexFull()
+	full := !s.disk.Fits(sizeOf(blocks)) || s.indexFull()
 	if full && !s.hasGoodCopies(blocks) {
 		return blockrpc.ErrFull
 	}

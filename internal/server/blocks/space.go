@@ -9,10 +9,10 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
-	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/server/blocks/disks"
 )
 
-// space is how a disk stands.
+// space is how the disk with the log stands. It takes the blocks for which no other has room.
 type space struct {
 	free uint64
 	full bool // it is down to its reserve, or its index has all the memory that it may have
@@ -25,7 +25,7 @@ func (s *Store) space() space {
 	if err != nil {
 		return space{unknownSpace.free, s.indexFull()}
 	}
-	return space{usage.AvailBytes, usage.AvailBytes < min(usage.TotalBytes/10, maxReserve) || s.indexFull()}
+	return space{usage.AvailBytes, usage.AvailBytes < uint64(disks.Reserve(int64(usage.TotalBytes))) || s.indexFull()}
 }
 
 // indexBytes is about the memory that a block takes in an index, however small the block is.
@@ -34,16 +34,11 @@ const indexBytes = 24
 // indexFull reports whether the node must take no more blocks than it has promised to keep.
 func (s *Store) indexFull() bool { return s.atIndexLimit(s.disk) }
 
-func (s *Store) atIndexLimit(store *pack.Store) bool {
+func (s *Store) atIndexLimit(store interface{ Count() int64 }) bool {
 	return s.IndexMemory > 0 && store.Count()*indexBytes >= int64(s.IndexMemory)
 }
 
 func (s *Store) diskFull() bool { return s.space().full }
-
-func (s *Store) fits(size int) bool {
-	usage, err := s.fs.GetDiskUsage(s.Dir)
-	return err != nil || usage.AvailBytes >= uint64(size)+min(usage.TotalBytes/10, maxReserve)
-}
 
 // Full reports whether full disks leave too few nodes to take a block, or too few
 // voters to take an entry of the log without using their reserves.
@@ -114,7 +109,7 @@ func (s *Store) askFullNodes() {
 // Reserve says whether the store was Full a moment ago, with no more than a reserve left
 // for the log, and if so how many bytes that can still count on.
 func (s *Store) Reserve() (left uint64, inUse bool) {
-	if left := s.reserve.Load(); left != nil && *left <= maxReserve {
+	if left := s.reserve.Load(); left != nil && *left <= disks.MaxReserve {
 		return *left, true
 	}
 	return 0, false

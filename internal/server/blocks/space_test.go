@@ -103,7 +103,7 @@ func testANodeDrainsThoughTheOwnersThatHoldItsBlocksAreFull(t *testing.T) {
 	leaver := c.nodes[0]
 	for _, n := range c.nodes[1:] {
 		full.Store(n.fs, true)
-		c.eventually("the disk is full", func() bool { return !n.fits(1) })
+		c.eventually("the disk is full", func() bool { return !n.disk.Fits(1) })
 	}
 	leaver.State = format.NodeDraining
 	c.announce()

@@ -4,11 +4,12 @@ import (
 	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/blocks/disks"
 )
 
 // Stats describes a store. The counts of events run from when it was opened.
 type Stats struct {
-	Blocks, Bytes int64 // on this disk; Bytes includes garbage not yet cleared away
+	Blocks, Bytes int64 // on its disks; Bytes includes garbage not yet cleared away
 	Full          bool  // the disk is down to its reserve, or IndexFull
 	IndexFull     bool  // the index of the blocks has all the memory that it may have
 	Drained       bool  // this node is leaving, and others now hold all that it had
@@ -18,6 +19,7 @@ type Stats struct {
 	LastWithS3    bool  // it is leaving, and cannot be drained until an active node has S3
 	Unversioned   bool  // its bucket has no versioning, so nothing is freed there
 	NodesDown     int
+	Disks         []disks.Disk // the further ones
 
 	RepairRounds int64
 	Unsettled    int64 // blocks that the last round could not bring to all their owners
@@ -39,6 +41,7 @@ func (s *Store) Stats() Stats {
 	c := &s.counts
 	return Stats{
 		Blocks: blocks, Bytes: bytes, Full: s.diskFull(), NodesDown: s.down(),
+		Disks:        s.disk.Disks(),
 		Drained:      s.drained(blocks),
 		DiskHangs:    s.writes.hang(),
 		IndexFull:    s.indexFull(),

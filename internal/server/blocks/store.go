@@ -24,6 +24,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
+	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
 	"forkguard.dev/forkguard/internal/sys/heap"
@@ -32,15 +33,13 @@ import (
 // ErrNotFound means that every node that could hold a block denies having it.
 var ErrNotFound = blockrpc.ErrMissing
 
-const (
-	cacheBytes = 32 << 20
-	// A tenth of the disk, and at most this much, is left to the Raft log.
-	maxReserve = 2 << 30
-)
+const cacheBytes = 32 << 20
 
 // Config says where a Store lives.
 type Config struct {
 	Dir      string
+	Disks    []string // the folders of further disks, which are labelled with Key
+	Key      format.PublicKey
 	Self     format.NodeID
 	Endpoint *wire.Endpoint
 	Logger   *slog.Logger
@@ -86,7 +85,7 @@ type History interface {
 type Store struct {
 	Config
 	fs          vfs.FS
-	disk        *pack.Store
+	disk        *disks.Set
 	remote      *remote // nil without S3
 	cache       *otter.Cache[format.Hash, []byte]
 	fetcher     *blockrpc.Client
@@ -148,12 +147,12 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	if err := cmp.Or(emptiedErr, err); err != nil {
 		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
 	}
-	disk, err := pack.Open(fs, c.Dir)
-	if err != nil {
-		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
-	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	disk, err := disks.Open(disks.Config{FS: fs, Home: c.Dir, Folders: c.Disks, Owner: c.Key, Logger: c.Logger})
+	if err != nil {
+		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
 	}
 	s := &Store{
 		Config: c, fs: fs, disk: disk, timing: t,
@@ -188,6 +187,9 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 			return nil, errors.Join(err, s.Close())
 		}
 	}
+	if roster := s.callRoll(s.readRoster()); len(c.Disks) > 0 {
+		s.running.Go(func() { s.followDisks(roster) })
+	}
 	s.every(t.ping, s.pingAll)
 	s.every(t.ping/5, func() { s.Full() }) // for Reserve
 	s.every(t.ping/5, s.askForRefill)
@@ -215,7 +217,7 @@ func (s *Store) Peek(h format.Hash) ([]byte, bool) {
 	return block, err == nil
 }
 
-// peek fails with ErrNotFound only if the disk works.
+// peek fails with ErrNotFound only if the disks work.
 func (s *Store) peek(h format.Hash, loan *bufpool.Buffers) ([]byte, error) {
 	if s.IsPurged(h) {
 		return nil, ErrNotFound
@@ -237,6 +239,9 @@ func (s *Store) peek(h format.Hash, loan *bufpool.Buffers) ([]byte, error) {
 		}
 	}
 	if errors.Is(err, pack.ErrAbsent) || errors.Is(err, pack.ErrDamaged) {
+		if !s.disk.Whole() {
+			return nil, disks.ErrOut
+		}
 		return nil, ErrNotFound
 	}
 	if err == nil {

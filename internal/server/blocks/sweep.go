@@ -3,14 +3,12 @@ package blocks
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
-	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
@@ -27,6 +25,12 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 	defer context.AfterFunc(s.ctx, cancel)()
 
 	defer s.cache.InvalidateAll() // which may hold the garbage of other nodes
+	s.leftGarbage.Store(false)
+	defer func() {
+		if !s.disk.WholeSince(unusedSince.Add(-1)) {
+			s.leftGarbage.Store(true)
+		}
+	}()
 	if s.remote != nil {
 		return s.sweepRemote(ctx, live, unusedSince)
 	}
@@ -42,8 +46,8 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 		slices.Sort(found.starts)
 		s.freed.add(found) // first, or repair could bring back what has just gone
 		err = s.eachUnused(ctx, unusedSince, func(h format.Hash) {
-			// Drop looks at the time again, atomically with any use.
-			if found.isGarbage(h) && !live(h) && s.disk.Drop(h, unusedSince.Add(-1)) {
+			// Free looks at the time again, atomically with any use.
+			if found.isGarbage(h) && !live(h) && s.disk.Free(h, unusedSince.Add(-1)) {
 				s.cache.Invalidate(h)
 				s.counts.swept.Add(1)
 			}
@@ -52,14 +56,10 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 	if err != nil {
 		return err
 	}
-	compact := s.disk.Compact
-	if !s.fits(wire.MaxRequest) {
-		compact = s.disk.CompactTightly
-	}
-	return diskError(errors.Join(compact(ctx, s.pace), s.disk.Wipe(ctx, s.pace)))
+	return diskError(s.disk.Scour(ctx, s.pace))
 }
 
-// LeftGarbage reports whether the last Sweep has had to leave some in a trash, or on its way to the bucket.
+// LeftGarbage reports whether the last Sweep has had to leave some in a trash, on its way to the bucket, or on a disk that was out.
 func (s *Store) LeftGarbage() bool { return s.leftGarbage.Load() }
 
 // TakeOldestArrival returns the earliest last use of the blocks that have been put on the disk since its last call, or zero.

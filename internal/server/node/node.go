@@ -37,6 +37,7 @@ import (
 // Config describes a node.
 type Config struct {
 	KeyFile, DataDir string
+	Disks            []string // folders on further disks, for the blocks
 	Genesis          []byte
 	Listener         net.Listener // the node closes it
 	Dial             wire.DialFunc
@@ -148,7 +149,7 @@ func Start(c Config) (_ *Node, err error) {
 			"If the file system has never run at all, give this node 'forkguard node begin'")
 	}
 	n.blocks, err = blocks.Open(blocks.Config{
-		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
+		Dir: n.path("blocks"), Disks: c.Disks, Key: n.key.Public(), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
 		RanBefore:      !n.membership.firstRun || n.membership.mayHaveRun(),
 		Added:          int(n.self) >= len(n.genesis.Amendment.Nodes),
 		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
@@ -436,6 +437,9 @@ func (s Stats) Trouble() string {
 	}
 	if s.Blocks.DiskHangs {
 		return cmp.Or(s.Log.Trouble, "its disk hangs, so the other nodes do without it")
+	}
+	if out := s.disksOut(); out != "" {
+		return strings.TrimSuffix(out+"; "+s.Log.Trouble, "; ")
 	}
 	if s.Blocks.IndexFull {
 		return strings.TrimSuffix("it has as many blocks as its memory allows, and takes more once some have been freed; "+s.Log.Trouble, "; ")

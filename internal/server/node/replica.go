@@ -157,7 +157,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 		Condition:  func() (bool, bool, string) { s := n.Stats(); return s.Drained(), s.cannotDrain(), s.Trouble() },
 		Swept:      func() uint64 { return r.current.Load().collector.Swept() },
 		CutLog:     r.cutExpiredLog,
-		Disk:       n.disk,
+		Disk:       n.allDisks,
 		WithBlocks: n.withBlocks,
 		Zones:      zones,
 	})

@@ -62,6 +62,11 @@ func (c *cluster) newNode() *node {
 	if c.profile.loopDisks {
 		n.makeLoopDisk()
 	}
+	if c.profile.furtherDisks {
+		for _, folder := range n.furtherDisks() {
+			c.mountNewDisk(n, folder)
+		}
+	}
 	c.nodes = append(c.nodes, n)
 	go c.watch(n)
 	return n
@@ -117,6 +122,9 @@ func (c *cluster) start(nodes ...*node) {
 			"--genesis", c.path("genesis"), "--monitor", fmt.Sprintf(":%d", monitorPort)}
 		if c.profile.warmHistory > 0 {
 			args = append(args, "--warm-history", c.profile.warmHistory.String())
+		}
+		if c.profile.furtherDisks {
+			args = append(args, "--disks", strings.Join(n.furtherDisks(), ","))
 		}
 		if c.profile.fullJoin {
 			n.join = c.names()

@@ -112,6 +112,11 @@ func (c *conductor) killEverything() {
 		if c.profile.ownDisks || c.profile.loopDisks {
 			syscall.Unmount(n.dir+"/data", syscall.MNT_DETACH)
 		}
+		if c.profile.furtherDisks {
+			for _, folder := range n.furtherDisks() {
+				syscall.Unmount(folder, syscall.MNT_DETACH)
+			}
+		}
 	}
 }
 

@@ -56,6 +56,8 @@ var scenarios = map[string]scenario{
 	"power-and-disk":   (*conductor).losePowerAndDisk,
 	"hung-disk":        (*conductor).hangDisk,
 	"failing-disk":     (*conductor).failDisk,
+	"further-disk":     (*conductor).loseFurtherDisk,
+	"lost-pack":        (*conductor).losePack,
 	"damage-pages":     (*conductor).damagePages,
 	"damage":           (*conductor).damageDisk,
 	"put-trees":        (*conductor).publishTrees,

@@ -22,6 +22,7 @@ type profile struct {
 	fullJoin           bool          // every node is started with the present list of nodes
 	ownDisks           bool          // each node has a file system of its own, which can be filled
 	loopDisks          bool          // each node has an ext4 of its own, which can lose power or hang
+	furtherDisks       bool          // each node keeps its blocks on two more disks
 	builders           bool          // jobs work too, under both kinds of token
 	once               bool          // no scenario is played twice
 	hostile            bool
@@ -64,6 +65,8 @@ var profiles = map[string]profile{
 	"full":       {nodes: 3, scenarios: []string{"fill-disks"}, pace: 1, ownDisks: true},
 	"power": {nodes: 3, scenarios: []string{"power-loss", "power-loss", "power-and-disk", "hung-disk", "failing-disk", "failing-disk"},
 		harass: true, pace: 1, loopDisks: true},
+	"disks": {nodes: 3, scenarios: []string{"further-disk", "further-disk", "further-disk", "lost-pack", "lost-pack", "empty-disk", "old-disk", "kill-all"},
+		harass: true, pace: 1, furtherDisks: true},
 	"damage": {nodes: 3, scenarios: []string{"damage"}, harass: true, pace: 1},
 	"paged": {nodes: 3, scenarios: slices.Concat(everyday, []string{"damage", "damage-pages", "damage-pages", "damage-pages"}),
 		harass: true, pace: 1, treeCache: 16 << 10},
