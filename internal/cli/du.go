@@ -25,7 +25,7 @@ func newDu(a *app) *cobra.Command {
 			if len(args) > 0 {
 				top = remote(args[0])
 			}
-			v, err := view(ctx, c, a.at, top)
+			v, err := a.view(ctx, c, a.at, top)
 			if err != nil {
 				return err
 			}

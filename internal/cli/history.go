@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"strconv"
@@ -16,26 +15,6 @@ import (
 )
 
 func init() { register(groupHistory, newLog, newDiff, newRestore) }
-
-// atFlag lets a command read the past, through tree or view.
-func (a *app) atFlag(cmd *cobra.Command) {
-	cmd.Flags().Var((*moment)(&a.at), "at", "as of this `epoch or snapshot`, as log and snapshot list show them")
-}
-
-// A moment is a flag that names an epoch or a snapshot. An unset variable in a script must not make it the present.
-type moment string
-
-func (m *moment) String() string { return string(*m) }
-
-func (m *moment) Type() string { return "string" }
-
-func (m *moment) Set(text string) error {
-	if text == "" {
-		return errors.New("it names no epoch or snapshot")
-	}
-	*m = moment(text)
-	return nil
-}
 
 // A tree is the present one, or a view.
 type tree interface {
@@ -49,37 +28,33 @@ func (a *app) tree(ctx context.Context, c *client.Client) (tree, error) {
 	if a.at == "" {
 		return c, nil
 	}
-	return view(ctx, c, a.at)
+	return a.view(ctx, c, a.at)
 }
 
-// view returns the tree at an epoch or a snapshot, or as it is if at is empty.
-// The caller will read only at and below paths.
-func view(ctx context.Context, c *client.Client, at string, paths ...string) (*client.View, error) {
-	if at == "" {
-		return c.ViewOf(ctx, paths...)
-	}
-	if epoch, err := strconv.ParseUint(at, 10, 64); err == nil {
-		return c.ViewAt(ctx, epoch)
-	}
-	return c.ViewSnapshot(ctx, at)
+// logFlags say which lines a log has.
+type logFlags struct {
+	limit             int
+	since             string
+	asJSON, recursive bool
 }
 
 func newLog(a *app) *cobra.Command {
 	var (
-		limit              int
-		asJSON, exhaustive bool
+		f          logFlags
+		exhaustive bool
 	)
 	cmd := &cobra.Command{
-		Use:   "log PATH",
-		Short: "List the versions of a path, newest first",
+		Use:   "log [-r] PATH",
+		Short: "List the versions of a path, or who changed what below it, newest first",
 		Long: `Print a line for each version of PATH: its epoch, its time by the writer's clock,
 the writer, what was done, the size and the version. Give the epoch to --at.
+With -r, print a line for each change at or below PATH, as 'forkguard watch' would have.
 
 The servers can invent no version, and hide none of a file that is listed. They
 could leave out a file that came and went while PATH was otherwise empty for many
 thousands of epochs. Each such stretch is named on standard error, and
 --exhaustive reads all of its epochs to rule that out.`,
-		Example:           "  forkguard log /docs/plan.txt\n  forkguard cat --at 1042 /docs/plan.txt",
+		Example:           "  forkguard log /docs/plan.txt\n  forkguard cat --at 1042 /docs/plan.txt\n  forkguard log -r /docs --since 7d",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -90,44 +65,72 @@ thousands of epochs. Each such stretch is named on standard error, and
 				}
 				log := c.Log(remote(args[0]))
 				log.Exhaustive, log.Progress = exhaustive, a.dog.feed
-				return a.printLog(ctx, log, remote(args[0]), limit, asJSON)
+				return a.printLog(ctx, c, log, remote(args[0]), f)
 			})
 		},
 	}
-	cmd.Flags().IntVarP(&limit, "count", "n", 0, "stop after this many versions")
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON object a line")
+	cmd.Flags().IntVarP(&f.limit, "count", "n", 0, "stop after this many lines")
+	cmd.Flags().BoolVarP(&f.recursive, "recursive", "r", false, "list the changes to all that is below PATH too")
+	cmd.Flags().Var((*moment)(&f.since), "since", "leave out what came before this `moment`: an epoch, a snapshot, a date, or an age such as 7d")
+	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print a JSON object a line")
 	// For its gain, and why it is off, see Exhaustive in client.Log.
 	cmd.Flags().BoolVar(&exhaustive, "exhaustive", false, "read every epoch in which PATH was empty")
 	return cmd
 }
 
-func (a *app) printLog(ctx context.Context, log *client.Log, name string, limit int, asJSON bool) error {
-	var (
-		lines   int
-		printed error
-	)
-	err := log.Each(ctx, func(v client.Version) bool {
-		printed, lines = a.printVersion(v, asJSON), lines+1
-		return printed == nil && lines != limit
-	})
-	if err = cmp.Or(err, printed); err != nil {
+func (a *app) printLog(ctx context.Context, c *client.Client, log *client.Log, name string, f logFlags) error {
+	since, err := a.epochBefore(ctx, c, f.since)
+	if err != nil {
 		return err
 	}
-	for _, s := range log.Unproven {
-		a.say("forkguard: not proved: that no file came and went here in epochs %d to %d; --exhaustive checks", s.First, s.Last)
+	var (
+		lines     int
+		hasOlder  bool
+		unwritten error
+	)
+	printed := func(err error) (goesOn bool) {
+		unwritten, lines = err, lines+1
+		return err == nil && lines != f.limit
 	}
-	if log.Horizon > 0 && a.jobHome != "" {
+	if f.recursive {
+		err = log.EachChange(ctx, since, func(change client.RecentChange) bool {
+			change.Time = a.zone.Local(change.Time)
+			return printed(printChange(a.stdout, change, f.asJSON))
+		})
+	} else {
+		err = log.Each(ctx, func(v client.Version) bool {
+			hasOlder = v.Epoch <= since
+			return !hasOlder && printed(a.printVersion(v, f.asJSON))
+		})
+	}
+	if err = cmp.Or(err, unwritten); err != nil {
+		return err
+	}
+	a.sayWhatALogLacks(log, since)
+	switch {
+	case lines > 0 || hasOlder:
+	case f.recursive:
+		_, err = c.Stat(ctx, name)
+	default:
+		err = &client.Error{Op: "log", Path: name, Kind: client.ErrNotExist}
+	}
+	return err
+}
+
+func (a *app) sayWhatALogLacks(log *client.Log, since uint64) {
+	for _, s := range log.Unproven {
+		if s.Last > since {
+			a.say("forkguard: not proved: that no file came and went here in epochs %d to %d; --exhaustive checks", s.First, s.Last)
+		}
+	}
+	if log.Horizon > since && a.jobHome != "" {
 		a.say("forkguard: history before epoch %d is older than the token, or has expired", log.Horizon)
-	} else if log.Horizon > 0 {
+	} else if log.Horizon > since {
 		a.say("forkguard: history before epoch %d has expired", log.Horizon)
 	}
-	if log.Hidden > 0 {
+	if log.Hidden > since {
 		a.say("forkguard: history up to epoch %d is from before a directory was made private, and this device came later", log.Hidden)
 	}
-	if lines == 0 {
-		return &client.Error{Op: "log", Path: name, Kind: client.ErrNotExist}
-	}
-	return nil
 }
 
 func (a *app) printVersion(v client.Version, asJSON bool) error {
@@ -150,7 +153,7 @@ func newDiff(a *app) *cobra.Command {
 	var from, to string
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:   "diff --from EPOCH|SNAPSHOT [--to EPOCH|SNAPSHOT] [PATH]",
+		Use:   "diff --from MOMENT [--to MOMENT] [PATH]",
 		Short: "List what differs between two moments",
 		Long: `List what was added (+), removed (-) or changed (M) at or below PATH. A directory
 that was added or removed stands for all that is in it, and ? marks one that this
@@ -168,8 +171,8 @@ device has no keys to. The cost follows what changed, not the size of the tree.`
 			})
 		},
 	}
-	cmd.Flags().Var((*moment)(&from), "from", "the earlier `epoch or snapshot`")
-	cmd.Flags().Var((*moment)(&to), "to", "the later `epoch or snapshot` (default: now)")
+	cmd.Flags().Var((*moment)(&from), "from", "the earlier `moment`: an epoch, a snapshot, a date, or an age such as 7d")
+	cmd.Flags().Var((*moment)(&to), "to", "the later `moment` (default: now)")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON object a line")
 	cmd.MarkFlagRequired("from")
 	return cmd
@@ -184,11 +187,11 @@ type differenceRow struct {
 var signNames = map[string]string{"M": "changed", "?": "unreadable", "+": "added", "-": "removed"}
 
 func (a *app) diff(ctx context.Context, c *client.Client, from, to, name string, asJSON bool) error {
-	before, err := view(ctx, c, from, name)
+	before, err := a.view(ctx, c, from, name)
 	if err != nil {
 		return err
 	}
-	after, err := view(ctx, c, to, name)
+	after, err := a.view(ctx, c, to, name)
 	if err != nil {
 		return err
 	}
@@ -220,7 +223,7 @@ func (a *app) diff(ctx context.Context, c *client.Client, from, to, name string,
 func newRestore(a *app) *cobra.Command {
 	var version uint64
 	cmd := &cobra.Command{
-		Use:   "restore --at EPOCH|SNAPSHOT | --version N PATH",
+		Use:   "restore --at MOMENT | --version N PATH",
 		Short: "Bring back an earlier file or directory",
 		Long: `Make PATH what it was. In a directory, what has been added since is removed; see
 first what that is with diff. Nothing is uploaded. A restore is an update like any
@@ -240,7 +243,7 @@ anything to people who could not read it then.`,
 				if a.at == "" {
 					return a.restoreVersion(ctx, c, remote(args[0]), version)
 				}
-				then, err := view(ctx, c, a.at)
+				then, err := a.view(ctx, c, a.at)
 				if err != nil {
 					return err
 				}

@@ -60,7 +60,7 @@ For administrators.`,
 
 func (a *app) eachLostFile(ctx context.Context, c *client.Client, blocks *client.BlockCount, top string, visit func(name string) error) error {
 	a.dog.feed()
-	v, err := view(ctx, c, a.at, top)
+	v, err := a.view(ctx, c, a.at, top)
 	if err != nil {
 		return err
 	}

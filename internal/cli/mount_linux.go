@@ -76,7 +76,7 @@ folder "unsaved".`,
 
 func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.Options) (err error) {
 	if o.TempDir = a.home; a.at != "" {
-		if o.At, err = view(ctx, c, a.at); err != nil {
+		if o.At, err = a.view(ctx, c, a.at); err != nil {
 			return err
 		}
 	}

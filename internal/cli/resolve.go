@@ -55,7 +55,7 @@ var isWithin = links.IsWithin
 func (a *app) viewOf(ctx context.Context, c *client.Client, arg string) (*client.View, string, error) {
 	covered := remote(arg)
 	for {
-		v, err := view(ctx, c, a.at, covered)
+		v, err := a.view(ctx, c, a.at, covered)
 		if err != nil {
 			return nil, "", err
 		}

@@ -41,7 +41,8 @@ type app struct {
 
 	home    string
 	timeout time.Duration
-	at      string // see atFlag
+	at      string            // see atFlag
+	epochs  map[string]uint64 // of the last time that view has looked up
 	monitor string
 	peering peering
 

@@ -21,7 +21,7 @@ type snapshotRow struct {
 func newSnapshot(a *app) *cobra.Command {
 	add := a.policyCommand("add NAME", "Keep the tree as it is now, or as it was; prints the epoch", "snapshot add release-1.4", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
-			v, err := view(ctx, c, a.at, "/")
+			v, err := a.view(ctx, c, a.at, "/")
 			if err == nil {
 				err = c.AddSnapshot(ctx, args[0], v)
 			}
