@@ -148,6 +148,8 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 ## The mount and the commands
 
 - [a-synced-folder](a-synced-folder.md): a record in the folder, files that are only moved away, and what backups broke.
+- [signing-on](signing-on.md): who could become whom, once a provider's word enrols devices.
+- [dates-and-epochs](dates-and-epochs.md): placing a date by a vote of clocks, and the log of a tree.
 - [a-gateway](a-gateway.md): holding WebDAV's changes back for one conditional update.
 - [one-read-per-call](one-read-per-call.md): fresh answers without a read for each name in a path.
 - [speeding-up-the-mount](speeding-up-the-mount.md): where its time goes.

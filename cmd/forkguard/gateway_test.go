@@ -17,7 +17,7 @@ func (s shell) gateway(command string) string {
 
 func (s shell) needs(tool string) {
 	if s.command(s.Context(), "command -v "+tool).Run() != nil {
-		skip.Loudly(s, "the gateway with "+tool, "it is not installed")
+		skip.Loudly(s, "the test with "+tool, "it is not installed")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -21,10 +22,15 @@ func init() { register(groupPeople, newInit, newInvite, newJoin, newApprove, new
 type newcomer struct {
 	user, device string
 	passphrase   bool
+	taken        []string // the names of the user's other devices
 }
 
 func (n *newcomer) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&n.user, "user", "", "your `name` (default $USER)")
+	n.addDeviceFlags(cmd)
+}
+
+func (n *newcomer) addDeviceFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&n.device, "device", "", "this device's `name` (default the host's)")
 	// --passphrase keeps a stolen home from giving away its key; no gain was measured. It is off because commands
 	// must then be given it, and a lost one means a new device. Give it where the disk may be stolen, above all
@@ -47,7 +53,14 @@ func (a *app) makeDevice(o *client.Options, n newcomer) (_ client.Request, err e
 	if user == "" {
 		return client.Request{}, usagef("say who you are with --user")
 	}
-	return client.NewDevice(o.Home, user, cmp.Or(n.device, host), phrase)
+	if slices.Contains(n.taken, n.device) {
+		return client.Request{}, fmt.Errorf("there is already a device %s/%s: give another --device", user, n.device)
+	}
+	device := cmp.Or(n.device, host)
+	for i := 2; slices.Contains(n.taken, device); i++ {
+		device = fmt.Sprint(host, "-", i)
+	}
+	return client.NewDevice(o.Home, user, device, phrase)
 }
 
 func newInit(a *app) *cobra.Command {
@@ -135,19 +148,7 @@ func (a *app) join(invitation string, n newcomer) error {
 	if err != nil {
 		return err
 	}
-	o := client.Options{Home: home, Passphrase: sync.OnceValues(a.passphrase)}
-	r, err := client.SignRequest(o)
-	if errors.Is(err, client.ErrNoDevice) {
-		r, err = a.makeDevice(&o, n)
-	} else if err == nil && (cmp.Or(n.user, r.User) != r.User || cmp.Or(n.device, r.Device) != r.Device || n.passphrase) {
-		err = fmt.Errorf("%s already holds the device %s/%s: leave out the flags, or give another --home", home, r.User, r.Device)
-	}
-	if err == nil {
-		err = client.Accept(home, invitation)
-	}
-	if err == nil {
-		r, err = client.SignRequest(o)
-	}
+	r, err := a.acceptInvitation(&client.Options{Home: home, Passphrase: sync.OnceValues(a.passphrase)}, invitation, n)
 	if err != nil {
 		return err
 	}
@@ -155,6 +156,27 @@ func (a *app) join(invitation string, n newcomer) error {
 	a.say("Send this request to an administrator, and tell them by another way that its fingerprint is %s:", r.Fingerprint())
 	_, err = fmt.Fprintln(a.stdout, r)
 	return err
+}
+
+// acceptInvitation makes the device in o.Home unless there is one, and returns its request.
+func (a *app) acceptInvitation(o *client.Options, invitation string, n newcomer) (client.Request, error) {
+	r, err := client.SignRequest(*o)
+	switch {
+	case errors.Is(err, client.ErrNoDevice):
+		r, err = a.makeDevice(o, n)
+	case err != nil:
+	case cmp.Or(n.user, r.User) != r.User:
+		err = fmt.Errorf("%s already holds the device %s/%s, and not one of %s's: give another --home", o.Home, r.User, r.Device, printable(n.user))
+	case cmp.Or(n.device, r.Device) != r.Device || n.passphrase:
+		err = fmt.Errorf("%s already holds the device %s/%s: leave out the flags, or give another --home", o.Home, r.User, r.Device)
+	}
+	if err == nil {
+		err = client.Accept(o.Home, invitation)
+	}
+	if err != nil {
+		return r, err
+	}
+	return client.SignRequest(*o)
 }
 
 func newPassphrase(a *app) *cobra.Command {

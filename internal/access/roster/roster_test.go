@@ -1,0 +1,111 @@
+package roster
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func encode(e encoding.Encoding, text string) string {
+	text, _ = e.NewEncoder().String(text)
+	return text
+}
+
+var ours = Format{Domain: "example.com"}
+
+func TestExportsAsTheyAreSaved(t *testing.T) {
+	want := map[string]*Person{"bob": {Groups: []string{"release", "qualité-team"}}, "eve@partner.example": {}, "dave": {HasLeft: true}}
+	for name, file := range map[string]string{
+		"plain":              "email,groups,status\nbob@example.com,release;qualité-team,active\neve@partner.example,,active\ndave@example.com,,suspended\n",
+		"Excel's UTF-8":      "\ufeff\"E-mail\",Name,Groups,Active\r\nBob@Example.com ,\"B, \"\"Bob\"\"\",\"Release, Qualité Team\",TRUE\r\neve@partner.example,,,TRUE\r\ndave,,,FALSE\r\n,,,\r\n,,,\r\n",
+		"Excel in Germany":   encode(charmap.Windows1252, "Mail;Groups;Enabled;\r\nbob@example.com\u00a0;Release,Qualité Team;WAHR;\r\neve@partner.example;;WAHR;\r\ndave;;FALSCH;\r\n"),
+		"Excel's Unicode":    encode(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "user\tsuspended\tgroups\r\nbob\t\t\"release\nqualite\u0301 team\"\r\neve@partner.example\tno\r\ndave\tyes\t\r\n"),
+		"an old Mac":         "sep=;\rlogin;status;group\rbob;Active;release|qualité-team\reve@partner.example;LOCKED_OUT;\rdave;DEPROVISIONED;",
+		"a row for each":     "Email Address [Required], Status [READ ONLY], Group Name\nbob, Active, release\n\neve@partner.example, Active\n, Active, rooms\nbob, Active, \"qualité team\"\ndave, Archived\n",
+		"PowerShell's, LDAP": "#TYPE Microsoft.ActiveDirectory.Management.ADUser\nSamAccountName,Enabled,MemberOf\nbob,True,\"CN=Release,OU=All Groups,DC=example,DC=com CN=Qualité Team,CN=Users,DC=example,DC=com\"\neve@partner.example,True,\ndave,False,\n",
+	} {
+		r, err := Read([]byte(file), ours)
+		if err != nil || !reflect.DeepEqual(r.People, want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestWhatIsUnclearIsRefused(t *testing.T) {
+	for file, reason := range map[string]string{
+		"":                                    "heading",
+		"PK\x03\x04\x00\x00":                  "heading",
+		"bob@example.com,release\n":           "heading",
+		"email,groups\n,\n":                   "lists nobody",
+		"email,groups\nbob,a,b\n":             "line 2: it has more cells",
+		"email,groups\nbob,a\ncar":            "line 3: the file seems cut short",
+		"email,groups\nbob,\"a\ncarol,b\n":    "quote",
+		"email,status\nbob,on holiday\n":      "no status",
+		"email,status\nbob,\n":                "no status",
+		"email,active\nbob,yes\nBOB,no\n":     "both as active and as not",
+		"email,name\nbob,Bob\nemail,name,x\n": "more cells",
+	} {
+		if _, err := Read([]byte(file), ours); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("%q gives %v, not %q", file, err, reason)
+		}
+	}
+	for reason, format := range map[string]Format{"--domain": {}, "no column": {Domain: "example.com", StatusColumn: "state"}} {
+		if _, err := Read([]byte("email\nbob@example.com\n"), format); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("%+v gives %v", format, err)
+		}
+	}
+}
+
+func user(name string, groups ...string) client.User {
+	return client.User{Name: name, Groups: groups, Devices: []client.Device{{Name: "laptop"}}}
+}
+
+func planOf(t *testing.T, file string, users []client.User, groups ...string) *Plan {
+	t.Helper()
+	r, err := Read([]byte(file), ours)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := r.Plan(&client.Policy{Users: users}, groups)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func TestThePlan(t *testing.T) {
+	admin, revoked, lost := user("admin", "signon"), user("revoked"), user("lost", "signon")
+	admin.Admin, revoked.Devices[0].Revoked, lost.Devices[0].Revoked = true, true, true
+	users := []client.User{admin, revoked, lost, user("bot", "release"), user("bob", "signon", "release", "by-hand"),
+		user("carol"), user("absent", "signon"), user("inactive", "release")}
+	file := "user,groups,active\nbob,staff;keys,yes\ncarol,release;signon,yes\nrevoked,release,yes\ninactive,release,no\nnewcomer,staff,yes\n"
+	want := &Plan{
+		Steps: []Step{{Revoke, "", []string{"lost"}}, {Revoke, "", []string{"absent"}}, {Revoke, "", []string{"inactive"}},
+			{Remove, "release", []string{"bob"}}, {Add, "release", []string{"carol"}}, {Add, "staff", []string{"bob"}}},
+		Absent: []string{"bot"}, Administrators: []string{"admin"}, Removals: 4, UsualRemovals: 1,
+	}
+	if got := planOf(t, file, users, "release", "staff"); !reflect.DeepEqual(got, want) {
+		t.Errorf("the plan is %+v", got)
+	}
+}
+
+func TestAFileThatLacksItsEndIsAMassRemoval(t *testing.T) {
+	var users []client.User
+	file := []string{"user"}
+	for i := range 4000 {
+		users = append(users, user(fmt.Sprint("u", i), "signon"))
+		file = append(file, users[i].Name)
+	}
+	for missing, isUsual := range map[int]bool{0: true, 10: true, 11: false} {
+		if p := planOf(t, strings.Join(file[:len(file)-missing], "\n"), users); p.Removals != missing || p.Removals <= p.UsualRemovals != isUsual {
+			t.Errorf("without %d rows there are %d removals, of %d that are usual", missing, p.Removals, p.UsualRemovals)
+		}
+	}
+}

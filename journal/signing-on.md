@@ -1,0 +1,42 @@
+# Signing on
+
+4,000 fingerprints had to be confirmed by hand, and every pipeline stored a token. The service that ends both is an administrator that believes a provider, so the design is a list of who could become whom.
+It adds nothing to the core, and no name to `client`.
+
+## The choices
+
+**The service is known by its key.** With a URL and a certificate authority, whoever can get a certificate for the name gives newcomers a file system of his own. Putting the file system's id in the URL
+still lets him hand out an old invitation. So the address is `KEY@HOST:PORT`, like a node's, and is trusted as an invitation is. It costs a proxy that ends TLS, and saves a certificate.
+
+**No device code.** In that flow the attacker starts a sign-on for his own key, and the victim only approves a link. With a redirect to loopback, the code arrives on the victim's machine.
+Pasting the final URL into a terminal would serve machines with no browser, but teaches people to pass it on. `ssh -L` does the same job.
+
+**The service redeems the code.** It never takes a person's identity token from a caller, so one from a log or another application is worth nothing. The nonce is the hash of a purpose: this request's fingerprint, or this device's revocation.
+
+**The browser passes twice.** A request holds the user's name, which only a sign-on tells, and the nonce must hold the request. Guessing the name from `$USER` leaves a useless home when it is wrong,
+and renaming a home needs a new call in `client`. So the first pass learns the name, and its answer sends the browser to the second.
+
+**The redirect names the service's key.** The first draft had one redirect for all. A false service could then send the browser to the true provider with its own nonce, be handed the code by `login`, and enrol its device at the true service.
+Now that code arrives at a path that `login` does not expect.
+
+**A group says who may sign on.** A leaver and a person who has revoked her only laptop both have no device. A record of the service's own revocations seemed to tell them apart, but `revoke bob` after such a revocation
+changes no device. It does end all groups, in the same signed step. So membership of `signon` is the mark, and `group add` is how an administrator lets an older user in.
+A crash between enrolling a newcomer and adding her leaves her outside the group. That fails safely, and `user sync` names her if she leaves.
+
+**Accounts are bound both ways, in the file system.** By name alone, the next holder of an address becomes the last. By subject alone, a leaver's account becomes whoever gets his name.
+The record is in a private directory, so it outlasts the service's disk. A protected one would have ended leases on the root, and stops only servers and two users who also control an account with the right address.
+
+**Jobs share tokens.** A user can have 1,024, and there may be 10,000 jobs at once. A rule's token is handed out for a quarter of its time, so each rule has about five.
+
+**`user sync` changes only the groups that it is given.** Taking all that the file names would miss a group whose last member has left, and would let anybody who can make a group in the directory join one of that name here.
+Its limit is ten people and not a share, since 5% of 4,000 would pass a file that has lost 200 rows.
+
+## What was wrong
+
+- The age of a session seemed a standard thing to demand. The first real provider, glewlwyd 2.7, sends an `auth_time` of 0 in the code flow. Hence `old-sessions`.
+
+## What stands in the way
+
+- Only glewlwyd has been tried. The examples for GitHub Actions, GitLab and Kubernetes have never run there.
+- Another account on the person's machine can listen on the port first, and catch the code of a link that it has sent her.
+- A stranger's request can make the service call its provider once. Nothing limits their rate.
