@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/device/home"
 )
 
@@ -27,7 +28,7 @@ func (c *Client) Auditor() *Auditor { return &Auditor{c.device, c.device.Audit()
 
 // ErrLostHistory means that the servers say they have all lost a part of the history that they
 // should keep. Nothing can prove that, so a false state may be hidden there.
-var ErrLostHistory = device.ErrLostHistory
+var ErrLostHistory = fault.ErrLostHistory
 
 // A Gap is a run of epochs, from First to Last, that an audit could not replay.
 type Gap = device.Gap

@@ -1,26 +1,24 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"io/fs"
-	"math"
-	"strings"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/plain"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // Limits of a change.
 const (
 	MaxName   = secret.MaxName
-	MaxTarget = 4095
+	MaxTarget = plain.MaxTarget
 	MaxLinks  = format.MaxNames
 	// MaxXattrs is for all of an entry's names and values, and a few bytes each.
-	MaxXattrs = format.MaxXattrs - secret.Overhead
+	MaxXattrs = plain.MaxXattrs
 )
 
 // Attr holds what a change sets. What is nil stays as it is, except that
@@ -59,82 +57,41 @@ type Change struct {
 	zone uint32
 }
 
-func newChange(op string, action format.Action, path string) Change {
-	return Change{op: op, path: path, plain: format.Change{Action: action}}
+func changeOf(h plain.Change) Change {
+	wrapped := Change{
+		op: h.Op, path: h.Path, to: h.To, plain: h.Bare, content: Content{ref: h.Ref, block: h.Block}, target: h.Target, xattrs: h.Xattrs,
+		keepsHistory: h.KeepsHistory, zoneDepth: h.ZoneDepth, minZoneDepth: h.MinZoneDepth,
+	}
+	if h.IsUploaded {
+		wrapped.content.uploadedFor = new(origin)
+	}
+	return wrapped
 }
 
-// with sets attributes. mode is the default for a new entry.
-func (h Change) with(attr Attr, mode uint16) Change {
-	fields, to := &h.plain.Fields, &h.plain.Attr
-	to.Mode = mode &^ posixMode(attr.Umask)
-	if attr.Mode != nil {
-		*fields, to.Mode = *fields|format.FieldMode, posixMode(*attr.Mode)
+// toPlain leaves out what matters only to the update that h was made for, such as its fences.
+func (h *Change) toPlain() plain.Change {
+	return plain.Change{
+		Op: h.op, Path: h.path, To: h.to, Bare: h.plain, Ref: h.content.ref, Block: h.content.block, Target: h.target, Xattrs: h.xattrs,
+		KeepsHistory: h.keepsHistory, ZoneDepth: h.zoneDepth, MinZoneDepth: h.minZoneDepth,
 	}
-	if attr.UID != nil {
-		*fields, to.UID = *fields|format.FieldUID, *attr.UID
-	}
-	if attr.GID != nil {
-		*fields, to.GID = *fields|format.FieldGID, *attr.GID
-	}
-	if to.Mtime = time.Now().UnixNano(); attr.ModTime != nil {
-		*fields, to.Mtime = *fields|format.FieldMtime, nanoseconds(*attr.ModTime)
-	}
-	if h.plain.Action <= format.WriteSymlink {
-		*fields |= format.FieldMtime
-	}
-	if attr.AccessTime != nil {
-		*fields, to.Atime = *fields|format.FieldAtime, cmp.Or(nanoseconds(*attr.AccessTime), atimeZero)
-	}
-	if attr.ChangeTime != nil {
-		*fields, h.plain.Ctime = *fields|format.FieldCtime, nanoseconds(*attr.ChangeTime)
-	}
-	if attr.Xattrs != nil {
-		*fields, h.xattrs = *fields|format.FieldXattrs, encodeXattrs(attr.Xattrs)
-	}
-	return h
 }
 
 // Rewriting says which file a write replaces the bytes of. If the write has to make
 // a new entry, as [Client.SaveAgain] may, that starts with this file's mode and owners.
 func (h Change) Rewriting(file Info) Change {
-	fields, to := h.plain.Fields, &h.plain.Attr
-	if fields&format.FieldMode == 0 {
-		to.Mode = posixMode(file.Mode)
-	}
-	if fields&format.FieldUID == 0 {
-		to.UID = file.UID
-	}
-	if fields&format.FieldGID == 0 {
-		to.GID = file.GID
-	}
+	h.plain = plain.Change{Bare: h.plain}.Rewriting(&plain.Entry{Mode: file.Mode, UID: file.UID, GID: file.GID}).Bare
 	return h
 }
 
 // At says when a change was made, if not when it is sent. The directories in which it adds or removes a name get that time.
 func (h Change) At(t time.Time) Change {
-	h.plain.At = nanoseconds(t)
+	h.plain.At = plain.Nanoseconds(t)
 	return h
 }
 
-// atimeZero stands for the start of 1970, since an atime of 0 is one that was never set.
-const atimeZero = math.MinInt64
-
-// nanoseconds clamps t to the years 1678 to 2262.
-func nanoseconds(t time.Time) int64 {
-	switch {
-	case t.Before(time.Unix(0, math.MinInt64+1)):
-		return math.MinInt64 + 1
-	case t.After(time.Unix(0, math.MaxInt64)):
-		return math.MaxInt64
-	}
-	return t.UnixNano()
-}
-
-const defaultFileMode = 0o644
-
 // Write creates a file, or replaces the bytes of one. A nil content is empty.
 func Write(path string, content *Content, attr Attr) Change {
-	h := newChange("write", format.WriteFile, path).with(attr, defaultFileMode)
+	h := changeOf(plain.Write(path, plain.Attr(attr)))
 	if content != nil {
 		h.content = *content
 	}
@@ -143,67 +100,49 @@ func Write(path string, content *Content, attr Attr) Change {
 
 // Symlink creates a symlink, or replaces the target of one.
 func Symlink(path, target string, attr Attr) Change {
-	h := newChange("symlink", format.WriteSymlink, path).with(attr, 0o777)
-	h.target = target
-	return h
+	return changeOf(plain.Symlink(path, target, plain.Attr(attr)))
 }
 
 // Mkdir creates a directory.
-func Mkdir(path string, attr Attr) Change {
-	return newChange("mkdir", format.MakeDir, path).with(attr, 0o755)
-}
+func Mkdir(path string, attr Attr) Change { return changeOf(plain.Mkdir(path, plain.Attr(attr))) }
 
 // EnsureDir creates a directory unless there is one.
 func EnsureDir(path string, attr Attr) Change {
-	return newChange("mkdir", format.EnsureDir, path).with(attr, 0o755)
+	return changeOf(plain.EnsureDir(path, plain.Attr(attr)))
 }
 
 // SetAttr changes attributes.
-func SetAttr(path string, attr Attr) Change {
-	return newChange("setattr", format.SetAttr, path).with(attr, 0)
-}
+func SetAttr(path string, attr Attr) Change { return changeOf(plain.SetAttr(path, plain.Attr(attr))) }
 
 // Rename moves anything, and replaces a file or an empty directory in its way. Between
 // two names of one file it does nothing. It is refused with ErrCrossZone if it would take a
 // file that has several names under another rule.
-func Rename(from, to string) Change {
-	h := newChange("rename", format.Rename, from)
-	h.to = to
-	return h
-}
+func Rename(from, to string) Change { return changeOf(plain.Rename(from, to)) }
 
 // RenameNoReplace is Rename that is refused if anything is in its way.
-func RenameNoReplace(from, to string) Change {
-	h := Rename(from, to)
-	h.plain.Action = format.RenameFresh
-	return h
-}
+func RenameNoReplace(from, to string) Change { return changeOf(plain.RenameNoReplace(from, to)) }
 
 // Link gives the file or symlink at from the further name to, which must be free. All
 // its names then have one ID, and a change through any of them shows through all. It
 // is refused with ErrCrossZone unless one rule governs both, and with ErrTooManyLinks
 // beyond [MaxLinks]. Each later change to the file costs as much again for each name.
-func Link(from, to string) Change {
-	h := newChange("link", format.HardLink, from)
-	h.to = to
-	return h
-}
+func Link(from, to string) Change { return changeOf(plain.Link(from, to)) }
 
 // Remove removes a file, a symlink or an empty directory.
-func Remove(path string) Change { return newChange("remove", format.Remove, path) }
+func Remove(path string) Change { return changeOf(plain.Remove(path)) }
 
 // Unlink removes a file or a symlink.
-func Unlink(path string) Change { return newChange("remove", format.RemoveFile, path) }
+func Unlink(path string) Change { return changeOf(plain.Unlink(path)) }
 
 // Rmdir removes an empty directory.
-func Rmdir(path string) Change { return newChange("remove", format.RemoveDir, path) }
+func Rmdir(path string) Change { return changeOf(plain.Rmdir(path)) }
 
 // RemoveAll removes anything, with all that it holds. If that includes thousands of
 // hard links it is refused with ErrTooLarge, and [Client.ApplyInParts] will do it.
-func RemoveAll(path string) Change { return newChange("remove", format.RemoveTree, path) }
+func RemoveAll(path string) Change { return changeOf(plain.RemoveAll(path)) }
 
 // Check changes nothing. Give it a condition for the whole update to rest on.
-func Check(path string) Change { return newChange("check", format.Check, path) }
+func Check(path string) Change { return changeOf(plain.Check(path)) }
 
 // IfAbsent refuses the update if something is at the path. A change can have one condition,
 // and fails with ErrInvalid if it is given two. Put any other on a [Check] before it.
@@ -240,18 +179,10 @@ func (h Change) when(condition format.Condition, stamp uint64) Change {
 }
 
 func (h *Change) check() error {
-	symlink := h.plain.Action == format.WriteSymlink
-	switch {
-	case h.overspecified:
+	if h.overspecified {
 		return because(ErrInvalid, "a change can have only one condition: put the other on a Check before it")
-	case symlink && len(h.target) > MaxTarget:
-		return ErrNameTooLong
-	case symlink && (h.target == "" || strings.Contains(h.target, "\x00")):
-		return because(ErrInvalid, "a target cannot be empty or hold NUL")
-	case len(h.xattrs) > MaxXattrs:
-		return because(ErrNoSpace, "extended attributes can take at most %d bytes", MaxXattrs)
 	}
-	return nil
+	return new(h.toPlain()).Validate()
 }
 
 // seal encrypts a change with the newest keys of a policy.

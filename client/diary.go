@@ -99,19 +99,9 @@ func (s *save) codeFirstLayout(c *codec.Coder) {
 }
 
 func codeChange(c *codec.Coder, h *Change) {
-	const maxPath = format.MaxDepth * (MaxName + 1)
-	c.String(&h.op, 16)
-	c.String(&h.path, maxPath)
-	c.String(&h.to, maxPath)
-	h.plain.Code(c)
-	c.String(&h.target, MaxTarget)
-	c.Bytes(&h.xattrs, MaxXattrs)
-	codec.Uint(c, &h.zoneDepth)
-	ref := &h.content.ref
-	codec.Uint(c, &ref.Size)
-	if codec.Uint(c, &ref.Levels); ref.Levels > 0 {
-		ref.Root.Code(c)
-		c.Fixed(ref.Key[:])
+	coded := h.toPlain()
+	if coded.Code(c); c.Reading() {
+		*h = changeOf(coded)
 	}
 }
 

@@ -2,24 +2,18 @@ package client
 
 import (
 	"encoding/hex"
-	"errors"
 	"log/slog"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/home"
-	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
-// The version before gaps were recorded wrote these for "mv /a /b; rm /c": as a save, and as a list of cut-off changes.
-const (
-	firstLayoutSave = "07000000000000000000000000000000000000000000000000000000000000000080a081808080048080a0f6f4acdbe01b02" +
-		"0672656e616d65022f61022f62050000000000000000000672656d6f7665022f63000700000000000000"
-	firstLayoutList = "000006028080a0f6f4acdbe01b0672656e616d65022f61022f62050000000000000000000080a0818080800402" +
-		"8080a0f6f4acdbe01b0672656d6f7665022f630007000000000000000081a0818080800402"
-)
+// The version before gaps were recorded wrote this for "mv /a /b; rm /c".
+const firstLayoutSave = "07000000000000000000000000000000000000000000000000000000000000000080a081808080048080a0f6f4acdbe01b02" +
+	"0672656e616d65022f61022f62050000000000000000000672656d6f7665022f63000700000000000000"
 
-func TestTheFirstLayoutsOfTheRecordAndTheListAreStillRead(t *testing.T) {
+func TestTheFirstLayoutOfTheRecordIsStillRead(t *testing.T) {
 	dir := t.TempDir()
 	c := &Client{keys: &keyring{home: home.Dir(dir)}, recent: newRecentWrites(dir, format.NewPrivateKey([32]byte{}), false, slog.Default())}
 	defer c.recent.close()
@@ -27,7 +21,7 @@ func TestTheFirstLayoutsOfTheRecordAndTheListAreStillRead(t *testing.T) {
 		plain, _ := hex.DecodeString(digits)
 		return c.recent.box.Seal(nil, nil, plain, nil)
 	}
-	if err := errors.Join(c.recent.saves.Add(sealed(firstLayoutSave)), durable.WriteFile(c.cutOffFile(), sealed(firstLayoutList))); err != nil {
+	if err := c.recent.saves.Add(sealed(firstLayoutSave)); err != nil {
 		t.Fatal(err)
 	}
 
@@ -37,13 +31,6 @@ func TestTheFirstLayoutsOfTheRecordAndTheListAreStillRead(t *testing.T) {
 	}
 	if s := saves[0]; s.head.Size != 7 || s.first != format.NewStamp(1, 5, 0) || s.changes[0].to != "/b" || s.changes[1].path != "/c" {
 		t.Errorf("the save is %+v", s)
-	}
-	all, err := c.remainingCutOffs()
-	if err != nil || len(all.list) != 2 || all.forkPoint.size != 6 {
-		t.Fatalf("the list is %+v: %v", all, err)
-	}
-	if x := all.list[1]; x.Op != "remove" || x.Path != "/c" || x.key() != (changeKey{2, format.NewStamp(1, 5, 1)}) || x.afterGap {
-		t.Errorf("its last change is %+v", x)
 	}
 }
 

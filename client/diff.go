@@ -1,12 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -15,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/plain"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
@@ -148,11 +147,6 @@ func (d *differ) unreadable(difference Difference, err error) error {
 	return d.visit(difference)
 }
 
-func alike(a, b *Info) bool {
-	return a != nil && b != nil && a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID && a.Target == b.Target &&
-		maps.EqualFunc(withoutInode(a.Xattrs), withoutInode(b.Xattrs), bytes.Equal) && (a.IsDir() || a.Tree == b.Tree && a.ModTime.Equal(b.ModTime))
-}
-
 func (d *differ) entry(ctx context.Context, name string, tags format.Path, before, after *Info) error {
 	for _, info := range []*Info{before, after} {
 		if info != nil {
@@ -272,4 +266,11 @@ func removalsFirst(pairs []pair) []pair {
 		}
 	}
 	return append(first, rest...)
+}
+
+func alike(a, b *Info) bool {
+	compared := func(i *Info) *plain.Entry {
+		return &plain.Entry{Mode: i.Mode, UID: i.UID, GID: i.GID, Target: i.Target, Xattrs: i.Xattrs, Tree: i.Tree, ModTime: i.ModTime}
+	}
+	return a != nil && b != nil && plain.Alike(compared(a), compared(b))
 }

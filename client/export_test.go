@@ -3,12 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/plain"
+	"forkguard.dev/forkguard/internal/device/ring"
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -253,14 +256,18 @@ func (c *Client) InvitationWith(more ...format.Node) string {
 // ShrinkDiary makes the record of saves hold from one to two times some bytes.
 func (c *Client) ShrinkDiary(bytes int64) { c.recent.saves.FileBytes = bytes }
 
+func (c *Client) repeatLog() *ring.Ring {
+	return &ring.Ring{Path: c.cutOffs().File + ".progress", FileBytes: math.MaxInt64}
+}
+
 // LoseLastStep leaves the home as if SaveAgain had been killed just before it learned of its last update's outcome.
 func (c *Client) LoseLastStep() error {
 	log := c.repeatLog()
-	defer log.close()
-	records, _, err := log.ring.All()
-	err = errors.Join(err, log.ring.Clear())
+	defer log.Sync()
+	records, _, err := log.All()
+	err = errors.Join(err, log.Clear())
 	for _, record := range records[:len(records)-1] {
-		err = errors.Join(err, log.ring.Add(record))
+		err = errors.Join(err, log.Add(record))
 	}
 	return err
 }
@@ -290,8 +297,8 @@ func (c *Client) VouchFor(device format.DeviceID, head format.Head) format.Vouch
 // XattrsOfSize returns extended attributes that take some thousands of bytes when encoded.
 func XattrsOfSize(size int) []byte {
 	const sample = 1000
-	overhead := len(encodeXattrs(map[string][]byte{"a": make([]byte, sample)})) - sample
-	return encodeXattrs(map[string][]byte{"a": make([]byte, size-overhead)})
+	overhead := len(plain.EncodeXattrs(map[string][]byte{"a": make([]byte, sample)})) - sample
+	return plain.EncodeXattrs(map[string][]byte{"a": make([]byte, size-overhead)})
 }
 
 // UnrecordLastSave leaves a gap in place of the last save in the record.
@@ -320,8 +327,8 @@ func (c *Client) GiveSavesOneTime() error {
 // LoggedSteps returns how many steps SaveAgain has logged.
 func (c *Client) LoggedSteps() (int, error) {
 	log := c.repeatLog()
-	defer log.close()
-	records, _, err := log.ring.All()
+	defer log.Sync()
+	records, _, err := log.All()
 	return len(records), err
 }
 

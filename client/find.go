@@ -9,11 +9,12 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // ErrUntraced means that an entry has left its path, and that nothing proves where it is or that it was removed.
-var ErrUntraced = errors.New("it has been moved or removed, and could not be found")
+var ErrUntraced = fault.ErrUntraced
 
 // A Sighting says where an entry was once. Its other fields are those of the [Info] that was read there.
 type Sighting struct {

@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/plain"
 )
 
 // FormerChainXattr holds the [Info.Chain] that an entry had before its directory lost its protection, in eight bytes.
@@ -14,10 +15,7 @@ import (
 //
 // It is saved with each entry of a protected directory, and hidden for as long as that protection lasts.
 // So an outsider who sets it cannot give his entry a protected one's number.
-const FormerChainXattr = "forkguard.chain"
-
-// inodeXattrs decide an entry's inode number.
-var inodeXattrs = []string{InodeXattr, FormerChainXattr}
+const FormerChainXattr = plain.FormerChainXattr
 
 func chainValue(chain uint32) []byte { return binary.BigEndian.AppendUint64(nil, uint64(chain)) }
 
@@ -28,12 +26,12 @@ func (h *Change) xattrsUnder(chain uint32) []byte {
 	if chain == 0 || !maySet {
 		return h.xattrs
 	}
-	xattrs, _ := decodeXattrs(h.xattrs) // It fails only for none.
+	xattrs, _ := plain.DecodeXattrs(h.xattrs) // It fails only for none.
 	if xattrs == nil {
 		xattrs = map[string][]byte{}
 	}
 	xattrs[FormerChainXattr] = chainValue(chain)
-	if marked := encodeXattrs(xattrs); len(marked) <= MaxXattrs {
+	if marked := plain.EncodeXattrs(xattrs); len(marked) <= MaxXattrs {
 		return marked
 	}
 	return h.xattrs

@@ -3,15 +3,14 @@ package client
 import (
 	"context"
 	"io/fs"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/content"
+	"forkguard.dev/forkguard/internal/device/plain"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
@@ -81,6 +80,15 @@ func (i Info) withKey() Info {
 	i.ref.Key = key
 	i.generation = i.wrapped.Generation
 	return i
+}
+
+// plain returns what a task needs of i.
+func (i *Info) plain() plain.Entry {
+	return plain.Entry{
+		Name: i.Name, ID: i.ID, Version: i.Version, Mode: i.Mode, Size: i.Size, Links: i.Links, ModTime: i.ModTime, ChangeTime: i.ChangeTime,
+		UID: i.UID, GID: i.GID, Writer: i.Writer, Target: i.Target, Xattrs: i.Xattrs, Tree: i.Tree, Scratch: i.Scratch, Epoch: i.Epoch,
+		Ref: i.withKey().ref, HoldsLinks: i.holdsLinks, Dir: i.origin.dir, Tag: i.origin.tag,
+	}
 }
 
 // chainAt returns the Chain of the entry at a path.
@@ -156,12 +164,12 @@ type decoder struct {
 // the directory or remove the entry. Reading such a file does fail.
 func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 	info := Info{
-		Name: name, ID: uint64(e.ID), Version: uint64(e.Version), Mode: fileMode(e.Mode),
+		Name: name, ID: uint64(e.ID), Version: uint64(e.Version), Mode: plain.FileMode(e.Mode),
 		Size:    int64(min(e.Content.Size, math.MaxInt64)),
 		ModTime: time.Unix(0, e.Mtime), AccessTime: time.Unix(0, e.Mtime), ChangeTime: time.Unix(0, e.Ctime),
 		UID: e.UID, GID: e.GID, Tree: e.Content.Root, Epoch: d.epoch, Lease: d.lease,
 	}
-	if e.Atime == atimeZero {
+	if e.Atime == plain.AtimeZero {
 		info.AccessTime = time.Unix(0, 0)
 	} else if e.Atime != 0 {
 		info.AccessTime = time.Unix(0, e.Atime)
@@ -199,73 +207,10 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 	return info
 }
 
-var specialBits = [...]struct {
-	posix uint16
-	mode  fs.FileMode
-}{{0o4000, fs.ModeSetuid}, {0o2000, fs.ModeSetgid}, {0o1000, fs.ModeSticky}}
-
-func fileMode(posix uint16) fs.FileMode {
-	mode := fs.FileMode(posix).Perm()
-	for _, bit := range specialBits {
-		if posix&bit.posix != 0 {
-			mode |= bit.mode
-		}
-	}
-	return mode
-}
-
-func posixMode(mode fs.FileMode) uint16 {
-	posix := uint16(mode.Perm())
-	for _, bit := range specialBits {
-		if mode&bit.mode != 0 {
-			posix |= bit.posix
-		}
-	}
-	return posix
-}
-
-type xattr struct {
-	name  string
-	value []byte
-}
-
-func codeXattrs(list *[]xattr) codec.Func {
-	return func(c *codec.Coder) {
-		codec.Each(c, list, format.MaxXattrs, func(c *codec.Coder, x *xattr) {
-			c.String(&x.name, format.MaxXattrs)
-			c.Bytes(&x.value, format.MaxXattrs)
-		})
-	}
-}
-
-// encodeXattrs returns nil for none.
-func encodeXattrs(xattrs map[string][]byte) []byte {
-	if len(xattrs) == 0 {
-		return nil
-	}
-	var list []xattr
-	for _, name := range slices.Sorted(maps.Keys(xattrs)) {
-		list = append(list, xattr{name, xattrs[name]})
-	}
-	return codec.Encode(codeXattrs(&list))
-}
-
 func openXattrs(zone *secret.Zone, sealed []byte) (map[string][]byte, error) {
-	plain, err := zone.Decrypt(secret.Xattrs, sealed)
+	encoded, err := zone.Decrypt(secret.Xattrs, sealed)
 	if err != nil {
 		return nil, ErrGarbled
 	}
-	return decodeXattrs(plain)
-}
-
-func decodeXattrs(plain []byte) (map[string][]byte, error) {
-	var list []xattr
-	if len(plain) > MaxXattrs || codec.Decode(plain, codeXattrs(&list)) != nil {
-		return nil, ErrGarbled
-	}
-	xattrs := make(map[string][]byte, len(list))
-	for _, x := range list {
-		xattrs[x.name] = append([]byte{}, x.value...)
-	}
-	return xattrs, nil
+	return plain.DecodeXattrs(encoded)
 }

@@ -1,15 +1,14 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/task/purge"
 )
 
 // A Purge is a plan to erase the contents of a file from all history.
@@ -47,50 +46,27 @@ type PurgedVersion struct {
 // under other names, in the history and in snapshots. It changes nothing. It reads up to all
 // of the history, and lists the whole tree. It fails with ErrNotExist if it finds none.
 func (c *Client) PlanPurge(ctx context.Context, path string) (*Purge, error) {
-	s := newVersionSearch(c)
-	if err := s.run(ctx, path); err != nil {
+	found, err := purge.NewPlan(ctx, taskClient{c}, path)
+	if err != nil {
 		return nil, fail("purge", path, err)
 	}
-	plan := &Purge{Versions: []PurgedVersion{}, Kept: []string{}, Shared: []PurgedVersion{}, Partial: s.isPartial, path: path, searchedTo: s.searchedTo}
-	policy := c.device.KnownPolicy()
-	for _, tags := range s.holders {
-		name, err := c.spell(ctx, policy, tags)
-		if err != nil {
-			return nil, fail("purge", path, err)
-		}
-		plan.Kept = append(plan.Kept, name)
+	exported := func(v *purge.Version) PurgedVersion {
+		return PurgedVersion{Epoch: v.Epoch, Time: v.Time, User: v.User, Size: v.Size, FirstAt: v.FirstAt, root: v.Root}
 	}
-	for root, info := range s.versions {
-		if s.inUse[root] || policy.IsPurged(root) {
-			continue
-		}
-		v := PurgedVersion{Epoch: info.Epoch, Time: info.ChangeTime, User: info.Writer, Size: info.Size, root: root}
-		first, isShared := s.earlier[root]
-		if !isShared && s.isPartial {
-			v.FirstAt = "(lost history)"
-			plan.Shared = append(plan.Shared, v)
-			continue
-		}
-		if !isShared {
-			plan.Versions = append(plan.Versions, v)
-			continue
-		}
-		var err error
-		v.FirstAt, err = c.spellAt(ctx, policy, first.path, first.epoch)
-		if isUnknowable(err) || errors.Is(err, ErrLostHistory) {
-			v.FirstAt, err = c.spell(ctx, policy, first.path)
-		}
-		if err != nil {
-			return nil, fail("purge", path, err)
-		}
-		plan.Shared = append(plan.Shared, v)
+	return &Purge{
+		Versions: mapped(found.Versions, exported), Kept: append([]string{}, found.Kept...), Shared: mapped(found.Shared, exported),
+		Partial: found.Partial, path: path, searchedTo: found.SearchedTo,
+	}, nil
+}
+
+// checkPlan fails if a file has been given one of a plan's versions since it was last checked, and otherwise brings it up to date.
+func (c *Client) checkPlan(ctx context.Context, plan *Purge) error {
+	roots := mapped(plan.Versions, func(v *PurgedVersion) format.Hash { return v.root })
+	searchedTo, err := purge.CheckUnused(ctx, taskClient{c}, roots, plan.searchedTo)
+	if err == nil {
+		plan.searchedTo = searchedTo
 	}
-	slices.Sort(plan.Kept)
-	plan.Kept = slices.Compact(plan.Kept)
-	byEpoch := func(a, b PurgedVersion) int { return cmp.Compare(a.Epoch, b.Epoch) }
-	slices.SortFunc(plan.Versions, byEpoch)
-	slices.SortFunc(plan.Shared, byEpoch)
-	return plan, nil
+	return err
 }
 
 // Purge has the servers erase the versions of a plan, which cannot be undone. Reading or restoring
@@ -115,7 +91,6 @@ func (c *Client) Purge(ctx context.Context, plan *Purge) error {
 }
 
 var (
-	errBarred    = because(ErrPurged, "%v; if that was cut short, any change of the policy cancels it", format.Barred)
 	errBarLifted = errors.New("another amendment has lifted the purge's bar")
 )
 
@@ -187,17 +162,6 @@ func (c *Client) purgeUnderBar(ctx context.Context, plan *Purge, check func(cont
 		c.log.Warn("no save can name these versions until the policy next changes", "path", plan.path, "error", failure)
 	}
 	return err
-}
-
-// whyForbidden returns the error of a save that names a block, if that is purged or barred.
-func (c *Client) whyForbidden(block format.Hash) error {
-	switch {
-	case c.isPurged(block):
-		return ErrPurged
-	case c.isForbidden(block):
-		return errBarred
-	}
-	return nil
 }
 
 // isForbidden is isPurged that also counts the blocks which are barred.

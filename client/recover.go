@@ -5,16 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/task/resave"
 )
 
 // ErrNoResume comes with ErrTampering when nothing allows a device to recover.
@@ -184,148 +183,31 @@ func (c *Client) listCutOff(ctx context.Context, next *Client, amendments []form
 	if err != nil {
 		return false, err
 	}
-	all, err := c.remainingCutOffs()
-	if err != nil {
-		return false, err
-	}
-	lastKept, err := lastHeld(ctx, next.device, headsOf(records))
-	if err != nil {
-		return false, err
-	}
-	previous := all.forkPoint
-	if all.forkPoint, err = newBasis(ctx, c.device, next.device, amendments, lastKept); err != nil {
-		return false, err
-	}
-	isCutOff := func(s save) bool { return s.head.Size > lastKept.Size }
-	gaps := openGaps(records, isCutOff)
-	repeated, err := c.repeatLog().read()
-	if err != nil {
-		return false, err
-	}
-	if len(gaps) == 0 || len(repeated) == 0 { // or else a gap may hide the repetition of a change that has left the list
-		all.forkPoint.earlier = all.sharedWithEarlier(&previous)
-	}
-	all.add(markGaps(records, gaps, isCutOff), all.forkPoint.generation)
+	m := resave.Move{From: c.device, To: next.device, Amendments: amendments, Saves: mapped(records, func(s *save) resave.Save {
+		return resave.Save{
+			Head: s.head, First: s.first, Time: s.time, Changes: mapped(s.changes, (*Change).toPlain),
+			Generation: s.generation, Size: s.size, OthersRenamed: s.othersRenamed,
+		}
+	})}
 	if c.lostAmendments(next) {
-		c.keepPrivate(ctx, next, all.list)
+		m.LastZoneDepth = func(name string) int { return c.lastZoneDepth(ctx, next, name) }
 	}
-	all.forgetPurged(c.device.KnownPolicy())
-	if err := c.writeCutOffs(&all); err != nil {
+	lastKept, forgotten, err := c.cutOffs().Add(ctx, m)
+	if err != nil {
 		return false, err
 	}
-	return len(gaps) > 0, c.recent.replace(slices.DeleteFunc(records, isCutOff))
+	return forgotten, c.recent.replace(slices.DeleteFunc(records, func(s save) bool { return s.head.Size > lastKept.Size }))
 }
 
-// sharedWithEarlier returns the size of a head that is proved to be on the chosen history, and on
-// those that earlier recoveries have listed changes of. The last of them had the previous basis.
-func (all *cutOffList) sharedWithEarlier(previous *forkPoint) uint64 {
-	size := min(all.forkPoint.shared, all.forkPoint.size)
-	for _, x := range all.list {
-		if x.generation != all.forkPoint.generation {
-			size = min(size, previous.sharedWith(&x))
-		}
+// lastZoneDepth returns the depth of the zone that a path is in, by the last policy that c has seen.
+// c may have had no time to fetch that policy's keys, so next's tags count too. Either may fail part of the way.
+func (c *Client) lastZoneDepth(ctx context.Context, next *Client, name string) int {
+	known := c.device.KnownPolicy()
+	before, _ := c.keys.locate(ctx, known, name)
+	now, err := next.keys.locate(ctx, next.device.KnownPolicy(), name)
+	dir := now.tags
+	if err == nil && len(dir) > 0 {
+		dir = dir[:len(dir)-1]
 	}
-	return size
-}
-
-func headsOf(records []save) (heads []format.Head) {
-	for _, s := range records {
-		if !s.isGap() {
-			heads = append(heads, s.head)
-		}
-	}
-	return heads
-}
-
-// lastHeld returns the latest of some heads that next's history goes through, or zero.
-func lastHeld(ctx context.Context, next *device.Device, heads []format.Head) (last format.Head, err error) {
-	slices.SortFunc(heads, func(a, b format.Head) int { return cmp.Compare(a.Size, b.Size) })
-	// The heads are on one line, so those that were kept come first.
-	kept := sort.Search(len(heads), func(i int) bool {
-		holds, failed := next.HistoryContains(ctx, heads[i])
-		err = cmp.Or(err, failed)
-		return !holds
-	})
-	if kept > 0 {
-		last = heads[kept-1]
-	}
-	return last, err
-}
-
-// openGaps returns the places of the gaps that may hide a cut-off save. A device's updates
-// apply in order, so a gap hides none if a save that was submitted after it was kept.
-func openGaps(records []save, isCutOff func(save) bool) (places []int) {
-	latestKept := int64(math.MinInt64)
-	for i, s := range slices.Backward(records) {
-		switch {
-		case s.isGap() && s.time >= latestKept:
-			places = append(places, i)
-		case !s.isGap() && !isCutOff(s):
-			latestKept = max(latestKept, s.time)
-		}
-	}
-	return places
-}
-
-// A cutOffSave is a save that the chosen history lacks.
-type cutOffSave struct {
-	save
-	afterGap bool // it may be the next after one that is not recorded
-}
-
-// markGaps returns the cut-off saves in the order in which they applied, and marks the first that may come after each gap.
-func markGaps(records []save, gaps []int, isCutOff func(save) bool) (saves []cutOffSave) {
-	var places []int
-	for i, s := range records {
-		if isCutOff(s) {
-			places = append(places, i)
-		}
-	}
-	slices.SortStableFunc(places, func(i, j int) int {
-		return cmp.Or(cmp.Compare(records[i].head.Size, records[j].head.Size), cmp.Compare(records[i].first, records[j].first))
-	})
-	gaps = slices.Clone(gaps)
-	for _, i := range places {
-		s := cutOffSave{save: records[i]}
-		open := len(gaps)
-		gaps = slices.DeleteFunc(gaps, func(gap int) bool {
-			submitted := records[gap].time // or zero, if that is not known
-			return gap < i || submitted != 0 && submitted < s.time
-		})
-		s.afterGap = len(gaps) < open
-		saves = append(saves, s)
-	}
-	return saves
-}
-
-// add lists the changes of saves that were cut off from a generation, except those that an interrupted
-// attempt has listed. A second recovery can go further back than the first, so it sorts the list:
-// of the changes that were made in one generation, those that were cut off later are the earlier.
-func (all *cutOffList) add(saves []cutOffSave, generation uint32) {
-	listed := map[changeKey]bool{}
-	for _, x := range all.list {
-		listed[x.key()] = true
-	}
-	afterGap := false
-	for _, s := range saves {
-		afterGap = afterGap || s.afterGap
-		for i, h := range s.changes {
-			x := cutOff(h, s.time)
-			x.stamp = s.first + format.Stamp(i)
-			x.generation = generation
-			x.madeIn = s.generation
-			x.position = s.position
-			x.afterGap = afterGap
-			if h.plain.Action == format.Check {
-				continue
-			}
-			afterGap = false
-			if !listed[x.key()] {
-				all.list = append(all.list, x)
-			}
-		}
-	}
-	slices.SortStableFunc(all.list, func(a, b CutOff) int {
-		return cmp.Or(cmp.Compare(a.madeIn, b.madeIn), cmp.Compare(b.generation, a.generation))
-	})
+	return max(before.depth, len(known.Zone(dir).Path))
 }

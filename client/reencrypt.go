@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/device/tagwalk"
 )
 
 // An unfinished break is finished once one view shows no entry of its zone under the keys from before it. None can come
@@ -149,13 +150,13 @@ func (r *reencryption) pass(ctx context.Context) (isClean bool, err error) {
 		if _, isStale := r.change(&stale, r.keys); isStale {
 			isClean = false
 			batches.add(p.Rule(dir).Chain, stale)
-			for ; len(dir) > len(r.zone.Path) && listed[encodePath(dir)] != (format.Hash{}); dir = dir[:len(dir)-1] {
-				delete(listed, encodePath(dir))
+			for ; len(dir) > len(r.zone.Path) && listed[tagwalk.Key(dir)] != (format.Hash{}); dir = dir[:len(dir)-1] {
+				delete(listed, tagwalk.Key(dir))
 			}
 		}
 		isDue := child.Entry.Kind == format.Dir && !r.clean[child.Tree] && p.Zone(stale.path).ID == r.zone.ID
 		if isDue {
-			listed[encodePath(stale.path)] = child.Tree
+			listed[tagwalk.Key(stale.path)] = child.Tree
 		}
 		return isDue
 	})

@@ -15,7 +15,9 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/task/purge"
 )
 
 // A Head names one history.
@@ -170,7 +172,7 @@ func (c *Client) Resume(ctx context.Context, head Head, progress func()) (*Recov
 
 // ErrLostRule means that a history lacks the rule of a private or protected directory, or of one that has ceased to be scratch,
 // and that the rule cannot be set again there, because the directory holds files or is gone.
-var ErrLostRule = errors.New("on this history a private or protected directory would be open to everyone, or an ordinary one scratch")
+var ErrLostRule = fault.ErrLostRule
 
 type acceptLostRulesKey struct{}
 
@@ -189,7 +191,7 @@ func acceptsLostRules(ctx context.Context) bool { return ctx.Value(acceptLostRul
 
 // ErrUnaudited means that the servers say the early history has expired, and that this
 // device has reason to doubt those who dated it; or they say that they have lost some epochs. The files may be forged.
-var ErrUnaudited = errors.New("the history may be forged where it cannot be audited")
+var ErrUnaudited = fault.ErrUnaudited
 
 // ResumeUnaudited is [Client.Resume] that accepts such a horizon. It is for a
 // history that the administrator trusts for another reason, such as her own backup.
@@ -239,7 +241,7 @@ func (r *Root) Resume(ctx context.Context, choice Resumption, progress func()) (
 		}
 		var unpurged []string
 		if on != c && choice.LostPurges == RepeatLostPurges {
-			if unpurged, err = on.holdersOf(ctx, lostPurges(c.device.KnownPolicy(), on.device.KnownPolicy())); err != nil {
+			if unpurged, err = purge.Holders(ctx, taskClient{on}, lostPurges(c.device.KnownPolicy(), on.device.KnownPolicy())); err != nil {
 				return err
 			}
 		}

@@ -152,8 +152,8 @@ func (l *nameList) update(ctx context.Context, p *state.Policy, zone *format.Rul
 	if err != nil {
 		return tree, err
 	}
-	walk := &tagWalk{view: view}
-	walk.visit = func(dir format.Path, child *state.Child) bool {
+	walk := view.newWalk(false)
+	walk.Visit = func(dir format.Path, child *state.Child) bool {
 		l.client.activity.NoteVerified()
 		if name, err := l.keys.DecryptName(child.Entry.Name, child.Tag); err == nil && l.keys.NeedsKeeping(name) {
 			l.marks[child.Tag.Mark()] = true
@@ -162,12 +162,12 @@ func (l *nameList) update(ctx context.Context, p *state.Policy, zone *format.Rul
 		return isDue && p.Zone(append(slices.Clip(dir), child.Tag)).ID == zone.ID
 	}
 	var listed []format.Hash
-	walk.listed = func(dir format.Path, hash format.Hash) {
+	walk.Listed = func(dir format.Path, hash format.Hash) {
 		if listed = append(listed, hash); len(dir) == len(zone.Path) {
 			tree = hash
 		}
 	}
-	if err := walk.run(ctx, zone.Path); err != nil {
+	if err := walk.Run(ctx, zone.Path); err != nil {
 		return tree, err
 	}
 	if len(l.marks) > format.MaxKeptNames {

@@ -8,8 +8,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 )
 
-var errScratch = because(ErrExpired, "old contents are not kept in a scratch directory")
-
 // checkScratchEnds is for a directory that is about to come under a rule that is not scratch. A scratch
 // file that stayed there could then be moved anywhere, and no snapshot would keep its contents.
 func (c *Client) checkScratchEnds(ctx context.Context, p *state.Policy, dir string, tags format.Path) error {

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
+	"forkguard.dev/forkguard/internal/device/tagwalk"
 )
 
 // A View is the whole tree at one moment. Its methods are like those of Client,
@@ -24,7 +26,7 @@ type View struct {
 
 // ErrOutdated means that a view from [Client.ViewOf] was led into a protected
 // directory outside its paths, which has changed. The next view will do.
-var ErrOutdated = errors.New("a protected directory has changed since the view was taken")
+var ErrOutdated = fault.ErrOutdated
 
 func (c *Client) fresh() *View { return &View{client: c} }
 
@@ -89,3 +91,27 @@ func (v *View) admit(r *device.ReadResult, path format.Path) error {
 
 // Epoch returns the size of the history that v shows.
 func (v *View) Epoch() uint64 { return v.epoch }
+
+// newWalk returns one that lists v. For showsUnprotected, see device.ReadRequest.
+func (v *View) newWalk(showsUnprotected bool) *tagwalk.Walk {
+	return &tagwalk.Walk{Read: func(ctx context.Context, pages []format.Query) (*device.ReadResult, error) {
+		reading, err := v.client.device.Read(ctx, device.ReadRequest{At: v.epoch, Queries: pages, ShowsUnprotected: showsUnprotected})
+		for i := 0; err == nil && i < len(pages); i++ {
+			err = v.admit(reading, pages[i].Path)
+		}
+		return reading, err
+	}}
+}
+
+// walkTags visits all that is inside a directory.
+func (v *View) walkTags(ctx context.Context, top format.Path, visit func(format.Path, *state.Child) bool) error {
+	walk := v.newWalk(false)
+	walk.Visit = visit
+	return walk.Run(ctx, top)
+}
+
+// policy returns the one that was in force in v.
+func (v *View) policy(ctx context.Context) (*state.Policy, error) {
+	a, err := v.query(ctx, "/", format.Query{Kind: format.Stat}, device.ReadRequest{})
+	return a.policy, err
+}

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
 )
 
 // findLinkedWrites sets linkedWrites for the epochs that are about to be reported. The
@@ -93,7 +94,7 @@ func (w *Watcher) addPassingLinks(ctx context.Context, record *proof.Record, era
 func (w *Watcher) addLinkedFiles(ctx context.Context, view *View, name string) error {
 	found, err := view.query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{})
 	if err != nil || found.Status != format.OK {
-		return unlessBarred(err)
+		return fault.UnlessBarred(err)
 	}
 	if found.Entry.Kind != format.Dir {
 		w.noteFile(found.Entry.ID, found.Entry.Version, found.holdsLinks())
@@ -104,7 +105,7 @@ func (w *Watcher) addLinkedFiles(ctx context.Context, view *View, name string) e
 	}
 	_, entries, err := view.ReadDir(ctx, name)
 	if err != nil {
-		return unlessBarred(err)
+		return fault.UnlessBarred(err)
 	}
 	for _, entry := range entries {
 		if !entry.IsDir() {
@@ -150,13 +151,6 @@ type earlierWrite struct {
 	path       format.Path
 	file       format.Stamp
 	isLookedUp bool
-}
-
-func unlessBarred(err error) error {
-	if errors.Is(err, ErrUnprotected) || errors.Is(err, ErrPermission) {
-		return nil
-	}
-	return err
 }
 
 func makesLink(r *proof.Record) bool {

@@ -8,7 +8,7 @@ import (
 )
 
 // layers is the order of docs/code.md. A package may import its own layer and the later ones.
-var layers = []string{"cmd", "cli", "lab", "ops", "access", "client", "device", "server", "rpc", "core", "sys"}
+var layers = []string{"cmd", "cli", "lab", "ops", "access", "client", "task", "device", "server", "rpc", "core", "sys"}
 
 const module = "forkguard.dev/forkguard/"
 
@@ -51,7 +51,7 @@ func forbidden(from, used string) string {
 	switch {
 	case slices.Index(layers, to) < slices.Index(layers, from):
 		return "that is a higher layer"
-	case to == "server" && slices.Contains([]string{"access", "client", "device"}, from):
+	case to == "server" && slices.Contains([]string{"access", "client", "task", "device"}, from):
 		return "a client needs nothing of the server"
 	case from == "access" && !slices.Contains([]string{"access", "client", "sys"}, to):
 		return "front ends use the public client alone"

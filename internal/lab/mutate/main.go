@@ -25,7 +25,7 @@ import (
 var mutated = []string{
 	"internal/core/codec", "internal/core/format", "internal/core/merkle", "internal/core/state", "internal/core/proof", "internal/core/verify",
 	"internal/core/delivery",
-	"internal/device/content", "internal/device/secret", "internal/device", "client",
+	"internal/device/content", "internal/device/secret", "internal/device/plain", "internal/device/fault", "internal/device/tagwalk", "internal/device", "client",
 }
 
 // tested lists the packages whose short tests may catch a mutant.
