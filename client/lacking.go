@@ -86,7 +86,7 @@ func (f *File) appendBlocks(ctx context.Context, blocks []format.Hash, h format.
 	if level == 1 {
 		return blocks, true
 	}
-	block, err := f.source(keepMemos).Block(ctx, h, 0)
+	block, err := f.source(keepMemos).Block(ctx, h, 0, nil)
 	var index format.Index
 	if err != nil || codec.Decode(block, &index) != nil {
 		return blocks, false

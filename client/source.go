@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/content"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 // A caching says what a blockSource does with the cache.
@@ -33,24 +34,32 @@ type blockSource struct {
 
 func (f *File) source(c caching) blockSource { return blockSource{f, c} }
 
-func (s blockSource) Block(ctx context.Context, h format.Hash, size int) ([]byte, error) {
+func (s blockSource) Block(ctx context.Context, h format.Hash, size int, loan *bufpool.Buffers) ([]byte, error) {
 	f, cache := s.file, s.file.client.cache
 	if block := f.info.unsent.get(h); block != nil {
 		return block, nil
 	}
 	if s.caching == bypassCache {
-		return f.fetch(ctx, h, size)
+		return f.fetch(ctx, h, size, loan)
 	}
 	if f.block != nil && h == f.info.ref.Root {
 		return f.block, nil
+	}
+	if s.caching != keepNothing && f.info.Size <= maxCachedStream {
+		loan = nil
 	}
 	return s.memo("index", h, func() ([]byte, error) {
 		if block := cache.GetSized(h, size); block != nil {
 			return block, nil
 		}
-		block, err := f.fetch(ctx, h, size)
-		if f.client.traffic.countBlock(block); err == nil && s.caching == keepBlocks {
+		block, err := f.fetch(ctx, h, size, loan)
+		f.client.traffic.countBlock(block)
+		switch {
+		case err != nil || s.caching != keepBlocks:
+		case loan == nil:
 			cache.Put(h, block)
+		default:
+			cache.PutCopyOnDisk(h, block)
 		}
 		return block, err
 	})
@@ -146,20 +155,20 @@ func (f *File) fetchExcerpt(ctx context.Context, h format.Hash, run format.Segme
 			return excerpt, err
 		}
 	}
-	block, err := f.fetch(ctx, h, size)
+	block, err := f.fetch(ctx, h, size, nil)
 	return format.Excerpt{Data: block}, err
 }
 
 // fetch gets a block from the servers. If they all deny having it, that is
 // tampering unless they can prove that this version may have expired.
-func (f *File) fetch(ctx context.Context, h format.Hash, size int) ([]byte, error) {
+func (f *File) fetch(ctx context.Context, h format.Hash, size int, loan *bufpool.Buffers) ([]byte, error) {
 	for c := f.client; ; {
 		if c.isPurged(h) { // asking would wait for every node
 			return nil, ErrPurged
 		}
 		asked := c.nodes()
 		c.down.Wait(ctx, size)
-		block, denial := c.bulk.GetSized(ctx, h, size)
+		block, denial := c.bulk.GetSized(ctx, h, size, loan)
 		if !errors.Is(denial, blockrpc.ErrMissing) {
 			return block, denial
 		}

@@ -66,7 +66,7 @@ func (c *Client) Prefetch(ctx context.Context, info *Info) error {
 	f := File{client: c, path: info.Name, info: *info}
 	err := f.regular()
 	if err == nil && info.ref.Levels > 0 {
-		_, err = f.source(keepBlocks).Block(ctx, info.ref.Root, 0)
+		_, err = f.source(keepBlocks).Block(ctx, info.ref.Root, 0, nil)
 	}
 	return fail("read", f.path, err)
 }

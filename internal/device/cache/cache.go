@@ -4,8 +4,11 @@
 package cache
 
 import (
+	"bytes"
 	"path/filepath"
 	"sync"
+
+	"golang.org/x/time/rate"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/diskspace"
@@ -28,7 +31,7 @@ type Cache struct {
 func New(dir string, memoryBytes, diskBytes int64) *Cache {
 	c := &Cache{memory: lru{limit: memoryBytes}}
 	if diskBytes > 0 {
-		c.disk = &disk{dir: dir, space: diskspace.Of, files: lru{limit: diskBytes}}
+		c.disk = &disk{dir: dir, space: diskspace.Of, files: lru{limit: diskBytes}, intake: rate.NewLimiter(maxIntake, 2*maxQueued)}
 		c.memos = &disk{dir: filepath.Join(dir, "memos"), space: diskspace.Of, files: lru{limit: diskBytes / memoShare}}
 		c.MakeRoom(0)
 	}
@@ -66,8 +69,15 @@ func (c *Cache) GetSized(h format.Hash, size int) []byte {
 // Put keeps a block whose hash is known to be h. It never waits for the disk.
 func (c *Cache) Put(h format.Hash, block []byte) {
 	c.Remember(h, block)
-	if c.disk != nil && len(block) >= minOnDisk {
+	if c.disk.wants(len(block)) {
 		c.disk.enqueue(h, block)
+	}
+}
+
+// PutCopyOnDisk is Put for a block of a long stream, whose memory the caller will use again.
+func (c *Cache) PutCopyOnDisk(h format.Hash, block []byte) {
+	if c.disk.wants(len(block)) {
+		c.disk.enqueue(h, bytes.Clone(block))
 	}
 }
 

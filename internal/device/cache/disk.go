@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
@@ -17,6 +19,8 @@ const (
 	minOnDisk = 65 << 10
 	// Blocks that would make the queue longer than this are not kept.
 	maxQueued = 16 << 20
+	// Nor are those beyond this many bytes a second. Over so fast a link, to fetch one again costs about as much as to keep it.
+	maxIntake = 128 << 20
 	// The cache gives way while less than this is free on its disk, or less than half of a small one.
 	leaveFree = 2 << 30
 )
@@ -26,6 +30,7 @@ const (
 type disk struct {
 	dir     string
 	space   func(path string) (free, size int64)
+	intake  *rate.Limiter // of blocks
 	scan    sync.Once
 	writing sync.WaitGroup
 
@@ -57,6 +62,11 @@ func (d *disk) read(h format.Hash, isGood func([]byte) bool) []byte {
 	}
 	d.files.get(h)
 	return block
+}
+
+// wants reports whether a block of some size is to be kept. d may be nil.
+func (d *disk) wants(size int) bool {
+	return d != nil && size >= minOnDisk && d.intake.AllowN(time.Now(), size)
 }
 
 func (d *disk) enqueue(h format.Hash, block []byte) {

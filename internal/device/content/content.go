@@ -45,7 +45,8 @@ type Ref struct {
 // A Source has the blocks of a file. What it returns is checked against the hash, and is not modified.
 type Source interface {
 	// Block returns one that holds about size bytes of the file: none, if it is an index.
-	Block(ctx context.Context, hash format.Hash, size int) ([]byte, error)
+	// A caller that streams gives a loan, and has finished with the block when it releases that.
+	Block(ctx context.Context, hash format.Hash, size int, loan *bufpool.Buffers) ([]byte, error)
 	// Segments returns a run of a block's segments, or ErrNoSuchRun.
 	Segments(ctx context.Context, hash format.Hash, run format.SegmentRun) ([]byte, error)
 	// Table returns a block's table of segments, or ErrNoSuchRun.

@@ -37,13 +37,16 @@ func (s *store) put(_ context.Context, h format.Hash, block []byte, loan *bufpoo
 
 var errGone = errors.New("no such block")
 
-func (s *store) Block(_ context.Context, h format.Hash, _ int) ([]byte, error) {
+func (s *store) Block(_ context.Context, h format.Hash, _ int, loan *bufpool.Buffers) ([]byte, error) {
 	s.Lock()
 	defer s.Unlock()
 	if s.fetched++; s.blocks[h] == nil {
 		return nil, errGone
 	}
 	s.sent += len(s.blocks[h])
+	if loan != nil {
+		return append(loan.Get(len(s.blocks[h]))[:0], s.blocks[h]...), nil
+	}
 	return s.blocks[h], nil
 }
 

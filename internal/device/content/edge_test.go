@@ -126,7 +126,7 @@ type blockFunc struct {
 	block func(context.Context) ([]byte, error)
 }
 
-func (f blockFunc) Block(ctx context.Context, _ format.Hash, _ int) ([]byte, error) {
+func (f blockFunc) Block(ctx context.Context, _ format.Hash, _ int, _ *bufpool.Buffers) ([]byte, error) {
 	return f.block(ctx)
 }
 

@@ -111,7 +111,7 @@ func (r *Ref) decodeChildren(block []byte) (children []part, ok bool) {
 
 // children fetches those of an index.
 func (p *placed) children(ctx context.Context, from Source) ([]placed, error) {
-	block, err := from.Block(ctx, p.Root, 0)
+	block, err := from.Block(ctx, p.Root, 0, nil)
 	if err != nil {
 		return nil, err
 	}

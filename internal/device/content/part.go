@@ -83,11 +83,11 @@ func sealLeaf(text []byte, f form, key secret.BlockKey, loan *bufpool.Buffers) (
 }
 
 // fetch returns the ciphertext of a leaf, or of a run.
-func (p *part) fetch(ctx context.Context, from Source) ([]byte, error) {
+func (p *part) fetch(ctx context.Context, from Source, loan *bufpool.Buffers) ([]byte, error) {
 	if p.form == sliced {
 		return from.Segments(ctx, p.Root, p.keys.Run())
 	}
-	block, err := from.Block(ctx, p.Root, int(p.Size))
+	block, err := from.Block(ctx, p.Root, int(p.Size), loan)
 	if err != nil || p.form == plain {
 		return block, err
 	}

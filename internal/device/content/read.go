@@ -22,6 +22,8 @@ const (
 	// the busyMisses-th fetch from one leaf among the last recalledMisses: more round trips would cost more than the rest of it.
 	leastStream                = 128 << 10
 	busyMisses, recalledMisses = 4, 64
+	// Beyond this many bytes, a stream takes its blocks on loan, and so pushes no others out of the caches.
+	longStream = 16 << 20
 	// A fetch may serve several calls, so it cannot end with the one that started it, and on a slow link it
 	// may wait long behind others. This is how often it looks whether its Reader is still waited for.
 	fetchLimit = 30 * time.Second
@@ -33,7 +35,7 @@ const (
 type Reader struct {
 	root Ref
 	from Source
-	once bool // each piece has one user, who gives its memory back
+	once bool // it serves one call, from start to end
 	// The index last used at each level.
 	indexes [maxLevels + 1]atomic.Pointer[index]
 	calls   atomic.Int32 // under way
@@ -50,6 +52,7 @@ type index struct {
 }
 
 // A piece is a leaf, or some of one, that is being fetched or has been. That of a hole has nothing to wait for.
+// Its buffers are retained by its fetch, by the Reader's list and by each call that has it.
 type piece struct {
 	placed
 	done    chan struct{}
@@ -106,6 +109,7 @@ func Copy(ctx context.Context, w io.Writer, root Ref, off uint64, from Source) (
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &Reader{root: root, from: from, once: true}
+	defer r.forgetAll()
 	err = r.each(ctx, off, root.Size, demand{wholeLeaves: true}, func(data []byte, zeros uint64) error {
 		if zeros > 0 {
 			written, err := writeZeros(ctx, w, zeros)
@@ -121,12 +125,12 @@ func Copy(ctx context.Context, w io.Writer, root Ref, off uint64, from Source) (
 
 // copyLeaf is for the many files that have nothing to fetch side by side.
 func copyLeaf(ctx context.Context, w io.Writer, leaf part, off uint64, from Source) (int64, error) {
-	sealed, err := leaf.fetch(ctx, from)
+	var loan bufpool.Buffers
+	defer loan.Release()
+	sealed, err := leaf.fetch(ctx, from, &loan)
 	if err != nil {
 		return 0, err
 	}
-	var loan bufpool.Buffers
-	defer loan.Release()
 	text, err := leaf.open(loan.Get(len(sealed)), sealed)
 	if err != nil {
 		return 0, err
@@ -162,6 +166,13 @@ func (r *Reader) each(ctx context.Context, off, end uint64, d demand, use func(d
 		wanted = r.root.Size
 	}
 	var queue []*piece
+	defer func() {
+		for _, p := range queue {
+			if p != nil {
+				p.buffers.Release()
+			}
+		}
+	}()
 	for asked := off; off < end; queue = queue[1:] {
 		horizon := min(end+d.ahead, off+maxReadAhead, r.root.Size)
 		for asked < horizon && len(queue) < maxPieces/2 {
@@ -207,11 +218,12 @@ func (r *Reader) await(ctx context.Context, p *piece) (*piece, error) {
 		} else {
 			p = r.begin(ctx, p.placed)
 		}
+		p.buffers.Retain()
 		r.mu.Unlock()
 	}
 }
 
-// piece returns one that holds off, and starts to fetch it if need be, but not far beyond wanted.
+// piece retains and returns one that holds off, and starts to fetch it if need be, but not far beyond wanted.
 // It lets go of those far from reading, the place that the caller is at.
 func (r *Reader) piece(ctx context.Context, off, wanted, reading uint64) (*piece, error) {
 	leaf, err := r.locate(ctx, off)
@@ -221,16 +233,28 @@ func (r *Reader) piece(ctx context.Context, off, wanted, reading uint64) (*piece
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if i := slices.IndexFunc(r.pieces, func(p *piece) bool { return p.holds(off) }); i >= 0 {
+		r.pieces[i].buffers.Retain()
 		return r.pieces[i], nil
 	}
-	r.pieces = slices.DeleteFunc(r.pieces, func(p *piece) bool {
-		return p.end()+nearby < reading || p.start > reading+maxReadAhead
-	})
+	r.drop(func(p *piece) bool { return p.end()+nearby < reading || p.start > reading+maxReadAhead })
 	start, end := leaf.cutAtOrBelow(off), leaf.cutAtOrAbove(wanted)
 	if end-start <= leaf.Size/2 && !r.isBusy(leaf.Root) {
 		leaf = leaf.between(start, end)
 	}
-	return r.begin(ctx, leaf), nil
+	p := r.begin(ctx, leaf)
+	p.buffers.Retain()
+	return p, nil
+}
+
+// drop takes pieces off the list. Calls that have them already still get their bytes. r.mu is held.
+func (r *Reader) drop(isUnwanted func(*piece) bool) {
+	r.pieces = slices.DeleteFunc(r.pieces, func(p *piece) bool {
+		if !isUnwanted(p) {
+			return false
+		}
+		p.buffers.Release()
+		return true
+	})
 }
 
 // isBusy notes that some of a leaf is wanted, and reports whether that keeps happening. r.mu is held.
@@ -251,12 +275,14 @@ func (r *Reader) isBusy(leaf format.Hash) bool {
 // begin starts to fetch a piece. r.mu is held.
 func (r *Reader) begin(ctx context.Context, what placed) *piece {
 	if len(r.pieces) == maxPieces {
-		r.pieces = slices.Delete(r.pieces, 0, 1)
+		oldest := r.pieces[0]
+		r.drop(func(p *piece) bool { return p == oldest })
 	}
 	p := &piece{placed: what, done: make(chan struct{})}
-	if r.once {
+	if r.once || r.streak >= longStream {
 		p.buffers = new(bufpool.Buffers)
 	}
+	p.buffers.Retain()
 	r.pieces = append(r.pieces, p)
 	go r.fetch(ctx, p)
 	return p
@@ -264,6 +290,7 @@ func (r *Reader) begin(ctx context.Context, what placed) *piece {
 
 func (r *Reader) fetch(ctx context.Context, p *piece) {
 	defer close(p.done)
+	defer p.buffers.Release()
 	if !r.once {
 		recent.add(r, p)
 		var cancel context.CancelFunc
@@ -271,7 +298,12 @@ func (r *Reader) fetch(ctx context.Context, p *piece) {
 		defer cancel()
 		defer r.cancelOnceUnwanted(p, cancel)()
 	}
-	sealed, err := p.part.fetch(ctx, r.from)
+	var loan *bufpool.Buffers
+	if p.buffers != nil {
+		loan = new(bufpool.Buffers)
+		defer loan.Release()
+	}
+	sealed, err := p.part.fetch(ctx, r.from, loan)
 	if err == nil {
 		p.plain, err = p.open(p.buffers.Get(len(sealed)), sealed)
 	}

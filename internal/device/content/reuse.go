@@ -83,12 +83,12 @@ type boundedSource struct {
 	left int
 }
 
-func (b *boundedSource) Block(ctx context.Context, h format.Hash, size int) ([]byte, error) {
+func (b *boundedSource) Block(ctx context.Context, h format.Hash, size int, loan *bufpool.Buffers) ([]byte, error) {
 	if b.left == 0 {
 		return nil, errTooManyIndexes
 	}
 	b.left--
-	return b.Source.Block(ctx, h, size)
+	return b.Source.Block(ctx, h, size, loan)
 }
 
 // addOldLeaves notes the leaves of the old version, as far as its indexes can be read.

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 	"weak"
+
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 const (
@@ -37,6 +39,9 @@ type heldLeaf struct {
 // add records that r is fetching p, and takes the oldest leaves from their Readers. The caller holds no lock.
 func (w *window) add(r *Reader, p *piece) {
 	added := heldLeaf{weak.Make(r), weak.Make(p), max(p.Size, leastCharge), time.Now()}
+	if p.buffers != nil {
+		added.charge = max(added.charge, uint64(bufpool.Footprint(int(p.Size))))
+	}
 	var expired []heldLeaf
 	w.mu.Lock()
 	w.leaves = append(w.leaves, added)
@@ -76,5 +81,11 @@ func (w *window) share() uint64 {
 func (r *Reader) forget(p *piece) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.pieces = slices.DeleteFunc(r.pieces, func(other *piece) bool { return other == p })
+	r.drop(func(other *piece) bool { return other == p })
+}
+
+func (r *Reader) forgetAll() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.drop(func(*piece) bool { return true })
 }

@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 // A download is the calls for one block, or for some of it.
@@ -14,7 +15,8 @@ type download struct {
 	client  *Client
 	hash    format.Hash
 	isLarge bool
-	corrupt atomic.Bool // some node has sent a bad copy
+	loan    *bufpool.Buffers // that a whole block may be in, or nil
+	corrupt atomic.Bool      // some node has sent a bad copy
 }
 
 func newFetch[T any](d *download) *hedgedCall[T] {
@@ -53,12 +55,13 @@ func (d *download) outcome(err error) error {
 // bad copies, with ErrMissing if every node denies having one, with ErrBackend,
 // and otherwise tries until ctx ends.
 func (c *Client) Get(ctx context.Context, h format.Hash) ([]byte, error) {
-	return c.GetSized(ctx, h, 0)
+	return c.GetSized(ctx, h, 0, nil)
 }
 
 // GetSized is Get for a block of about some size, so that a large one is given the time that it takes.
-func (c *Client) GetSized(ctx context.Context, h format.Hash, size int) ([]byte, error) {
-	d := &download{client: c, hash: h, isLarge: size > largeTransfer}
+// The block may be in loan's memory, unless that is nil.
+func (c *Client) GetSized(ctx context.Context, h format.Hash, size int, loan *bufpool.Buffers) ([]byte, error) {
+	d := &download{client: c, hash: h, isLarge: size > largeTransfer, loan: loan}
 	block, err := d.whole(ctx, KindFetch)
 	if err == ErrMissing {
 		block, err = d.whole(ctx, KindFetchCaughtUp) // A false ErrMissing is an accusation, and a block may still be in the log.
@@ -68,22 +71,33 @@ func (c *Client) GetSized(ctx context.Context, h format.Hash, size int) ([]byte,
 
 func (d *download) whole(ctx context.Context, kind wire.Kind) ([]byte, error) {
 	c := d.client
-	call := newFetch[[]byte](d)
+	type received struct {
+		block []byte
+		loan  *bufpool.Buffers // Each call has its own, since one that has lost may still be under way.
+	}
+	call := newFetch[received](d)
 	if kind == KindFetchCaughtUp {
 		call.grace = denialGrace
 	}
-	call.ask = func(n *format.Node) ([]byte, error) {
+	call.ask = func(n *format.Node) (received, error) {
 		var b Block
-		err := c.pool.Call(context.Background(), n, kind, 0, &d.hash, &b)
+		lent := wire.Lent{Value: &b}
+		result := lent.Value
+		if d.loan != nil {
+			result = &lent
+		}
+		err := c.pool.Call(context.Background(), n, kind, 0, &d.hash, result)
 		if err == nil {
 			err = d.judge(n, len(b.Data) == 0, format.BlockHash(b.Data) == d.hash)
 		}
 		if err != nil {
-			return nil, err
+			return received{}, err
 		}
-		return b.Data, nil
+		return received{b.Data, lent.Loan}, nil
 	}
-	return call.run(ctx)
+	got, err := call.run(ctx)
+	d.loan.Take(got.loan)
+	return got.block, err
 }
 
 // GetExcerpt is Get for a run of the block's segments. It may return the whole block instead, as

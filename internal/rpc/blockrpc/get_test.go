@@ -78,7 +78,7 @@ func TestASlowLinkCarriesEachBlockAboutOnce(t *testing.T) {
 		var calls sync.WaitGroup
 		for range blocks {
 			calls.Go(func() {
-				if _, err := c.GetSized(t.Context(), name, 1<<20); err != nil {
+				if _, err := c.GetSized(t.Context(), name, 1<<20, nil); err != nil {
 					t.Error(err)
 				}
 			})
@@ -99,7 +99,7 @@ func TestLargeBlocksAreSoonFetchedPastDeadNodes(t *testing.T) {
 		var calls sync.WaitGroup
 		for range 24 {
 			calls.Go(func() {
-				if _, err := c.GetSized(ctx, name, 1<<20); err != nil {
+				if _, err := c.GetSized(ctx, name, 1<<20, nil); err != nil {
 					t.Error(err)
 				}
 			})

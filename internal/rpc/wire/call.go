@@ -52,6 +52,13 @@ func (n *numbered) withdraw() {
 type answer struct {
 	kind Kind
 	body []byte
+	loan *bufpool.Buffers // that body is in, or nil
+}
+
+// A waiter is a call that has yet to be answered.
+type waiter struct {
+	answered chan answer
+	borrows  bool
 }
 
 // RPCClient makes concurrent calls over one connection.
@@ -62,13 +69,13 @@ type RPCClient struct {
 
 	mu        sync.Mutex
 	last      uint64
-	waiting   map[[8]byte]chan answer
+	waiting   map[[8]byte]waiter
 	heartbeat time.Time
 }
 
 // NewRPCClient takes over conn.
 func NewRPCClient(conn *Conn) *RPCClient {
-	c := &RPCClient{conn: conn, done: make(chan struct{}), waiting: map[[8]byte]chan answer{}}
+	c := &RPCClient{conn: conn, done: make(chan struct{}), waiting: map[[8]byte]waiter{}}
 	go c.receive()
 	return c
 }
@@ -77,39 +84,72 @@ func (c *RPCClient) receive() {
 	defer close(c.done)
 	defer c.conn.Close()
 	for {
-		kind, body, err := c.conn.Recv()
-		if err == nil && len(body) < 8 {
-			err = fmt.Errorf("%w: an answer without a number", codec.ErrMalformed)
-		}
+		id, a, err := c.next()
 		if c.err = err; err != nil {
 			return
 		}
-		if kind == kindHeartbeat {
+		if a.kind == kindHeartbeat {
 			c.mu.Lock()
 			c.heartbeat = time.Now()
 			c.mu.Unlock()
-		} else if ch := c.forget([8]byte(body)); ch != nil {
-			ch <- answer{kind, body[8:]}
+		} else if w := c.forget(id); w.answered != nil {
+			w.answered <- a
 		}
 	}
 }
 
-func (c *RPCClient) forget(id [8]byte) chan answer {
+// next reads an answer, into lent memory if its call has asked for that.
+func (c *RPCClient) next() (id [8]byte, a answer, err error) {
+	kind, size, err := c.conn.readPrefix()
+	if err != nil {
+		return id, a, err
+	}
+	if size < len(id) {
+		return id, a, fmt.Errorf("%w: an answer without a number", codec.ErrMalformed)
+	}
+	body, err := c.conn.readBody(nil, len(id))
+	if err != nil {
+		return id, a, err
+	}
+	id, size, body = [8]byte(body), size-len(id), nil
+	if bufpool.IsPooled(size) && c.borrows(id) {
+		a.loan = new(bufpool.Buffers)
+		body = a.loan.Get(size)[:0]
+	}
+	a.kind = kind
+	a.body, err = c.conn.readBody(body, size)
+	return id, a, err
+}
+
+func (c *RPCClient) borrows(id [8]byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ch := c.waiting[id]
+	return c.waiting[id].borrows
+}
+
+func (c *RPCClient) forget(id [8]byte) waiter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := c.waiting[id]
 	delete(c.waiting, id)
-	return ch
+	return w
+}
+
+// A Lent result may be decoded from lent memory. Call then sets Loan, which the caller may release once it has finished with the Value.
+type Lent struct {
+	codec.Value
+	Loan *bufpool.Buffers
 }
 
 // Call sends request and decodes the answer into result. Either may be nil.
 // Once it has returned, request is not looked at again.
 func (c *RPCClient) Call(ctx context.Context, kind Kind, request, result codec.Value) error {
 	call, ch := &numbered{body: request}, make(chan answer, 1)
+	lent, borrows := result.(*Lent)
 	c.mu.Lock()
 	c.last++
 	binary.BigEndian.PutUint64(call.id[:], c.last)
-	c.waiting[call.id] = ch
+	c.waiting[call.id] = waiter{ch, borrows}
 	c.mu.Unlock()
 	defer c.forget(call.id)
 	defer call.withdraw()
@@ -140,6 +180,9 @@ func (c *RPCClient) Call(ctx context.Context, kind Kind, request, result codec.V
 	}
 	if result == nil {
 		return nil
+	}
+	if borrows {
+		lent.Loan = a.loan
 	}
 	return codec.Decode(a.body, result)
 }

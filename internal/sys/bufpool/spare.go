@@ -53,6 +53,15 @@ func (l *Buffers) Get(size int) []byte {
 	return (*b)[:size:size]
 }
 
+// Take makes the buffers of another loan, which may be nil and has no other user, part of l.
+func (l *Buffers) Take(other *Buffers) {
+	if l != nil && other != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.taken, other.taken = append(l.taken, other.taken...), nil
+	}
+}
+
 // Retain makes the loan last until one more call of Return.
 func (l *Buffers) Retain() {
 	if l != nil {
