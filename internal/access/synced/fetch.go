@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/internal/access/synced/plan"
+	"forkguard.dev/forkguard/internal/access/transfer"
 	"forkguard.dev/forkguard/internal/sys/renames"
 )
 
@@ -28,6 +31,8 @@ type placement struct {
 // fetch carries out steps on the local side, in their order but for the copies.
 func (r *round) fetch(ctx context.Context, steps []*plan.Step) {
 	inBatches(func(queue chan<- placement) {
+		stager := r.folder.NewStager(workDir)
+		defer stager.Close()
 		isNew := map[string]bool{} // of directories
 		for _, s := range steps {
 			switch {
@@ -46,11 +51,8 @@ func (r *round) fetch(ctx context.Context, steps []*plan.Step) {
 				}
 			case !isNew[path.Dir(s.Path)] && r.isTaken(s):
 			default:
-				r.walk.File(s.Entry.Now[plan.Saved].Mark.Size, func() error {
-					staged, err := r.stage(ctx, s)
-					if r.fail(s, err); err == nil {
-						queue <- placement{s, staged}
-					}
+				r.walk.Fetch(s.Entry.Now[plan.Saved].Mark.Size, func() error {
+					r.stage(ctx, stager, s, queue)
 					return nil
 				})
 			}
@@ -82,8 +84,8 @@ func (r *round) ifTaken(name string, err error) error {
 	return r.explain(name, err)
 }
 
-// stage writes the saved version into the corner.
-func (r *round) stage(ctx context.Context, s *plan.Step) (*swap, error) {
+// stage writes the saved version into the corner. It may join the queue only when the stager is closed.
+func (r *round) stage(ctx context.Context, stager *transfer.Stager, s *plan.Step, queue chan<- placement) {
 	staged := &swap{slot: rand.Text(), path: s.Path}
 	if old := s.Entry.Now[plan.Local]; old.Kind.IsLeaf() {
 		staged.old = old
@@ -93,13 +95,25 @@ func (r *round) stage(ctx context.Context, s *plan.Step) (*swap, error) {
 		info.Mode = staged.old.Mode
 	}
 	info.Mode |= 0o400 // or it could never be compared
-	if err := r.folder.Stage(ctx, staged.name(), s.Path, info); err != nil {
-		return nil, err
-	}
-	made, err := r.read(staged.name())
-	staged.agreed = s.Outcome(s.Entry.Now[plan.Saved], made)
-	return staged, r.explain(s.Path, err)
+	summer := newSummer()
+	stager.Stage(ctx, staged.slot, s.Path, info, summer, func(file fs.FileInfo, err error) {
+		var made plan.State
+		if err == nil && file.Mode().IsRegular() {
+			made = fileState(file)
+			made.Sum = summer.sum()
+		} else if err == nil {
+			made, _, err = r.readLink(staged.name())
+			err = r.explain(s.Path, err)
+		}
+		if r.fail(s, err); err == nil {
+			staged.agreed = s.Outcome(s.Entry.Now[plan.Saved], made)
+			queue <- placement{s, staged}
+		}
+	})
 }
+
+// placingShare is how many files of a batch one goroutine places.
+const placingShare = 128
 
 func (r *round) place(batch []placement) {
 	var swaps []*swap
@@ -119,10 +133,29 @@ func (r *round) place(batch []placement) {
 		}
 		return
 	}
+	// No step of a phase rests on a copy, so those go last, and side by side.
+	var copies []placement
 	for _, p := range batch {
-		if r.mayTry(p.Step) {
-			r.fail(p.Step, r.placeOne(p))
+		if p.Op == plan.Copy {
+			copies = append(copies, p)
+		} else {
+			r.tryToPlace(p)
 		}
+	}
+	var placing sync.WaitGroup
+	for share := range slices.Chunk(copies, placingShare) {
+		placing.Go(func() {
+			for _, p := range share {
+				r.tryToPlace(p)
+			}
+		})
+	}
+	placing.Wait()
+}
+
+func (r *round) tryToPlace(p placement) {
+	if r.mayTry(p.Step) {
+		r.fail(p.Step, r.placeOne(p))
 	}
 }
 

@@ -246,7 +246,7 @@ func (r *round) compare(ctx context.Context, s *plan.Step) error {
 	isSame := local.Kind == plan.Symlink && haveSameContents(*local, saved)
 	if local.Kind == plan.File && saved.Kind == plan.File && local.Mark.Size == saved.Mark.Size {
 		var err error
-		*local, err = r.readFile(s.Path, func(in io.Reader) (err error) {
+		*local, err = r.readFile(s.Path, func(in client.SparseReader) (err error) {
 			if isSame, err = r.saved.tree.Matches(ctx, r.saved.info(s.Entry), in); err != nil || !isSame {
 				return err
 			}

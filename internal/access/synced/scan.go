@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/unicode/norm"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/access/transfer"
 	"forkguard.dev/forkguard/internal/sys/fileid"
@@ -215,11 +216,6 @@ func (r *run) enterFile(e *plan.Entry, prefix string, info fs.FileInfo) {
 	}
 }
 
-func discard(r io.Reader) error {
-	_, err := io.Copy(io.Discard, r)
-	return err
-}
-
 // fileState describes a local file but for its Sum. A local Mark has the Flag if a later change may leave it as it is.
 func fileState(info fs.FileInfo) plan.State {
 	stat := fileid.StatOf(info)
@@ -238,12 +234,12 @@ func isInTick(stamp int64, since time.Time) bool {
 }
 
 // readFile gives use one whole version of a file, and describes that. The Sum is right only if use reads to the end.
-func (r *run) readFile(name string, use func(io.Reader) error) (plan.State, error) {
+func (r *run) readFile(name string, use func(client.SparseReader) error) (plan.State, error) {
 	began := time.Now()
-	hash := sha256.New()
+	summer := newSummer()
 	info, err := r.folder.Read(name, func(in io.Reader) error {
-		hash.Reset()
-		return use(io.TeeReader(diskReader{in, r.Observer}, hash))
+		summer.Reset()
+		return use(summingReader{in, summer, r.Observer})
 	})
 	if errors.Is(err, transfer.ErrChanged) { // without put's advice
 		err = &fs.PathError{Op: "read", Path: r.local(name), Err: transfer.ErrChanged}
@@ -253,20 +249,8 @@ func (r *run) readFile(name string, use func(io.Reader) error) (plan.State, erro
 	}
 	state := fileState(info)
 	state.Mark.Flag = isInTick(state.Mark.ModTime, began) || isInTick(state.Mark.ChangeTime, began)
-	hash.Sum(state.Sum[:0])
+	state.Sum = summer.sum()
 	return state, nil
-}
-
-// A diskReader keeps its waits from counting as the servers' silence.
-type diskReader struct {
-	in       io.Reader
-	observer transfer.Observer
-}
-
-func (d diskReader) Read(p []byte) (int, error) {
-	d.observer.Local(1)
-	defer d.observer.Local(-1)
-	return d.in.Read(p)
 }
 
 func (r *run) readLink(name string) (state plan.State, target string, err error) {

@@ -3,7 +3,6 @@ package synced
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	"forkguard.dev/forkguard/client"
@@ -102,7 +101,7 @@ func (r *round) upload(ctx context.Context, s *plan.Step) (write client.Change, 
 	}
 	var content *client.Content
 	var refusal error
-	source, err = r.readFile(s.Path, func(in io.Reader) error {
+	source, err = r.readFile(s.Path, func(in client.SparseReader) error {
 		content, refusal = transfer.Upload(ctx, r.client, name, r.local(s.Path), in, r.Observer)
 		return refusal
 	})

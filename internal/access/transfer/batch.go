@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -163,9 +162,9 @@ func (s *sharedDir) release() {
 // errAlone means that a file cannot join a batch, and is to be written by itself.
 var errAlone = errors.New("the file must be written by itself")
 
-// writeInBatch writes f in dir with no name, and gives its bytes to also too, unless that is nil. If it succeeds, then is
+// writeInBatch writes f in dir with no name, and to tee unless that is nil. If it succeeds, then is
 // called later: with an error, or once the file is on the disk.
-func (t *target) writeInBatch(ctx context.Context, dir *sharedDir, name string, f *client.File, also io.Writer, then func(unnamed.File, error)) error {
+func (t *target) writeInBatch(ctx context.Context, dir *sharedDir, name string, f *client.File, tee Tee, then func(unnamed.File, error)) error {
 	info := f.Info()
 	if t.batcher == nil || !info.Mode.IsRegular() || info.Size >= leastResumed {
 		return errAlone
@@ -185,12 +184,8 @@ func (t *target) writeInBatch(ctx context.Context, dir *sharedDir, name string, 
 	if err != nil {
 		return err
 	}
-	out := &sparseWriter{file: file.File, size: info.Size, observer: t.Observer}
-	if also == nil {
-		_, err = f.WriteTo(ctx, out)
-	} else {
-		_, err = f.WriteTo(ctx, io.MultiWriter(out, also))
-	}
+	out := &sparseWriter{file: file.File, size: info.Size, observer: t.Observer, tee: tee}
+	_, err = f.WriteTo(ctx, out)
 	if err = cmp.Or(out.err, err); err == nil {
 		err = onDisk(t.Observer, func() error {
 			return cmp.Or(t.ifKept("mode", name, file.Chmod(fetchedMode(info.Mode))), t.ifKept("time", name, file.SetModTime(info.ModTime)))

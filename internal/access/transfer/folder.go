@@ -5,10 +5,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/unnamed"
 )
 
 // SyncCorner is where a synced folder keeps its record. No transfer copies or deletes an entry of that name.
@@ -24,7 +27,7 @@ type Folder struct {
 // NewFolder writes only through root, which must have been opened by a path that [CheckTarget] has passed.
 func NewFolder(c *client.Client, root *os.Root, options Options) (*Folder, error) {
 	bounds, err := newBoundary(root.Name())
-	return &Folder{&target{Options: options.withDefaults(), client: c, root: root}, bounds}, err
+	return &Folder{&target{Options: options.withDefaults(), client: c, root: root, lacking: new(sync.Map)}, bounds}, err
 }
 
 // IsInMount reports whether the folder is part of a mount of Forkguard.
@@ -42,10 +45,60 @@ func (f *Folder) CheckDir(name string) error { return checkFolderIsNotPrivate(f.
 // CheckReplaceable fails for a key, and for a symlink by which a home is found.
 func (f *Folder) CheckReplaceable(name string) error { return f.target.checkReplaceable(name) }
 
-// Stage writes a saved file or symlink at temp, whole and durably, unless what is at name may not be replaced by it.
-func (f *Folder) Stage(ctx context.Context, temp, name string, info client.Info) error {
-	return f.target.tryToStage(ctx, temp, name, f.target.client.OpenInfo(info))
+// A Stager writes saved files and symlinks into one folder, whole and durably. It is safe for concurrent use.
+type Stager struct {
+	target *target
+	dir    sharedDir
 }
+
+// NewStager must be followed by Close.
+func (f *Folder) NewStager(dir string) *Stager {
+	t := f.target
+	return &Stager{
+		target: &target{Options: t.Options, client: t.client, root: t.root, lacking: t.lacking, batcher: newBatcher(t.Observer)},
+		dir:    sharedDir{root: t.root, name: dir},
+	}
+}
+
+// A Tee is given the bytes of a file that is being written, and is reset if that begins again.
+type Tee interface {
+	client.SparseWriter
+	Reset()
+}
+
+// Stage gives a version the name slot, unless what is at name may not be replaced by it. It calls done once, perhaps after it has returned.
+func (s *Stager) Stage(ctx context.Context, slot, name string, info client.Info, tee Tee, done func(fs.FileInfo, error)) {
+	t, temp, f := s.target, path.Join(s.dir.name, slot), s.target.client.OpenInfo(info)
+	err := onDisk(t.Observer, func() error { return t.checkReplaceable(name) })
+	if err == nil {
+		err = t.writeInBatch(ctx, &s.dir, name, f, tee, func(file unnamed.File, err error) {
+			if err == nil {
+				err = t.linkAs(file, slot)
+			}
+			var made fs.FileInfo
+			if err == nil {
+				made, err = file.Stat()
+			}
+			done(made, err)
+		})
+		if err == nil {
+			return
+		}
+	}
+	if err == errAlone {
+		tee.Reset()
+		err = t.tryToStage(ctx, temp, name, f, tee)
+	}
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	made, err := fromDisk(t.Observer, func() (fs.FileInfo, error) { return t.root.Lstat(temp) })
+	done(made, t.explain(err, temp, name))
+}
+
+// Close returns once each call of Stage, all of which must have returned, has called its done.
+func (s *Stager) Close() { s.target.batcher.close() }
 
 // Read gives use one whole version of a regular file, and describes that. It starts again if the file changes meanwhile.
 func (f *Folder) Read(name string, use func(io.Reader) error) (fs.FileInfo, error) {

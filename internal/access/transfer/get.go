@@ -47,7 +47,7 @@ func GetFile(ctx context.Context, c *client.Client, f *client.File, name, local 
 	}
 	defer root.Close()
 	options.Observer.Found(info.Size)
-	return (&target{Options: options, client: c, root: root, resumes: true}).place(ctx, base, f)
+	return (&target{Options: options, client: c, root: root, lacking: new(sync.Map), resumes: true}).place(ctx, base, f)
 }
 
 func isDir(local string) bool {
@@ -118,7 +118,7 @@ func GetTree(ctx context.Context, c *client.Client, view *client.View, name, loc
 		}
 		return GetFile(ctx, c, c.OpenInfo(info), name, local, options)
 	}
-	g := &getter{target: &target{Options: options, client: c, resumes: true}, tree: tree}
+	g := &getter{target: &target{Options: options, client: c, lacking: new(sync.Map), resumes: true}, tree: tree}
 	if err := onDisk(options.Observer, func() error { return g.open(name, local) }); err != nil {
 		return err
 	}

@@ -23,8 +23,8 @@ const partialPrefix = ".forkguard-partial-"
 type target struct {
 	Options
 	client  *client.Client
-	root    *os.Root // nothing is written but through it
-	lacking sync.Map // the attributes that its disk has refused
+	root    *os.Root  // nothing is written but through it
+	lacking *sync.Map // the attributes that its disk has refused
 
 	batcher *batcher // nil if each file is synced by itself
 
@@ -46,15 +46,15 @@ func (t *target) place(ctx context.Context, name string, f *client.File) error {
 // stage writes f beside name, and returns where.
 func (t *target) stage(ctx context.Context, name string, f *client.File) (temp string, err error) {
 	temp = temporaryBeside(name)
-	err = t.tryToStage(ctx, temp, name, f)
+	err = t.tryToStage(ctx, temp, name, f, nil)
 	if errors.Is(err, diskspace.ErrFull) && t.client.MakeRoom(f.Info().Size) {
 		t.Observer.Found(f.Info().Size)
-		err = t.tryToStage(ctx, temp, name, f)
+		err = t.tryToStage(ctx, temp, name, f, nil)
 	}
 	return temp, err
 }
 
-func (t *target) tryToStage(ctx context.Context, temp, name string, f *client.File) error {
+func (t *target) tryToStage(ctx context.Context, temp, name string, f *client.File, tee Tee) error {
 	if err := onDisk(t.Observer, func() error { return t.checkReplaceable(name) }); err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (t *target) tryToStage(ctx context.Context, temp, name string, f *client.Fi
 	if f.Info().Mode.Type() == fs.ModeSymlink {
 		err = onDisk(t.Observer, func() error { return t.link(temp, name, f.Info()) })
 	} else {
-		err = t.write(ctx, temp, name, f)
+		err = t.write(ctx, temp, name, f, tee)
 	}
 	if err != nil {
 		t.discard(temp)
@@ -147,13 +147,13 @@ func fetchedMode(saved fs.FileMode) fs.FileMode {
 	return saved & modeBits &^ (fs.ModeSetuid | fs.ModeSetgid)
 }
 
-func (t *target) write(ctx context.Context, temp, name string, f *client.File) error {
+func (t *target) write(ctx context.Context, temp, name string, f *client.File, tee Tee) error {
 	info := f.Info()
 	file, err := fromDisk(t.Observer, func() (*partial, error) { return t.openPartial(temp, name, &info) })
 	if err != nil {
 		return err
 	}
-	out := &sparseWriter{file: file.File, size: info.Size, observer: t.Observer}
+	out := &sparseWriter{file: file.File, size: info.Size, observer: t.Observer, tee: tee}
 	if file.isLeftover {
 		out.offset, err = t.keepSharedStart(ctx, file, f)
 	}
@@ -199,6 +199,7 @@ type sparseWriter struct {
 	file     *os.File
 	size     int64
 	observer Observer
+	tee      Tee // or nil
 	offset   int64
 	err      error
 }
@@ -207,12 +208,18 @@ func (w *sparseWriter) Write(p []byte) (int, error) {
 	if w.err = onDisk(w.observer, func() error { return w.write(p) }); w.err != nil {
 		return 0, w.err
 	}
+	if w.tee != nil {
+		w.tee.Write(p)
+	}
 	w.offset += int64(len(p))
 	w.observer.Advanced(int64(len(p)))
 	return len(p), nil
 }
 
 func (w *sparseWriter) WriteHole(length int64) error {
+	if w.tee != nil {
+		w.tee.WriteHole(length - 1)
+	}
 	w.offset += length - 1
 	w.observer.Advanced(length - 1)
 	_, err := w.Write(zeros[:1]) // which sets the size, if it is the last

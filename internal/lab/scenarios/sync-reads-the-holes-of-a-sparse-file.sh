@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A colleague saves a disk image of 4 TiB that holds five bytes. As with "get -r", its holes must not hold up a sync for hours.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 echo start >$T/image && truncate -s 4T $T/image || exit 77
 as alice put $T/image /team/image || exit 2
