@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/sys/dial"
+	"forkguard.dev/forkguard/internal/sys/socket"
 )
 
 // Status is what a device knows of itself.
@@ -72,7 +73,7 @@ func (m *trafficCounters) dialer(open wire.DialFunc) wire.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return countingConn{conn, m}, nil
+		return countingConn{socket.Direct(conn), m}, nil
 	}
 }
 
