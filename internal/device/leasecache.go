@@ -182,7 +182,7 @@ func (ls *leaser) cacheWitness(accepted *verify.Accepted) {
 		if h == nil && call.fills != nil && !call.fills.ending {
 			h = call.fills // Its term may not have begun yet.
 		}
-		if h == nil || result.TooLarge || accepted.At.Size < h.grantedAt {
+		if h == nil || result.TooLarge || accepted.At.Size() < h.grantedAt {
 			continue
 		}
 		if !h.isPartial() {
@@ -197,7 +197,7 @@ func (ls *leaser) cacheWitness(accepted *verify.Accepted) {
 		return
 	}
 	for _, h := range leases {
-		ls.graft(h, accepted.Files, accepted.At.Size)
+		ls.graft(h, accepted.Files, accepted.At.Size())
 	}
 	ls.trimCache()
 }

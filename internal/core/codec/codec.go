@@ -162,16 +162,19 @@ func (c *Coder) take(n uint64) []byte {
 
 // Uint codes an unsigned integer as the shortest possible varint.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
-	if !c.reading {
+	switch {
+	case !c.reading:
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
-		return
+	case len(c.buf) > 0 && c.buf[0] < 0x80:
+		*v, c.buf = T(c.buf[0]), c.buf[1:]
+	default:
+		x, n := binary.Uvarint(c.buf)
+		if n <= 0 || c.buf[n-1] == 0 || uint64(T(x)) != x {
+			c.Fail("bad integer")
+			return
+		}
+		*v, c.buf = T(x), c.buf[n:]
 	}
-	x, n := binary.Uvarint(c.buf)
-	if n <= 0 || (n > 1 && c.buf[n-1] == 0) || uint64(T(x)) != x {
-		c.Fail("bad integer")
-		return
-	}
-	*v, c.buf = T(x), c.buf[n:]
 }
 
 // Int codes a signed integer as a zigzag varint.
@@ -185,16 +188,16 @@ func Int[T ~int64](c *Coder, v *T) {
 
 // Bool codes one byte, 0 or 1.
 func (c *Coder) Bool(v *bool) {
-	var b uint8
-	if *v {
-		b = 1
-	}
-	Uint(c, &b)
-	if b > 1 {
+	switch {
+	case !c.reading && *v:
+		c.buf = append(c.buf, 1)
+	case !c.reading:
+		c.buf = append(c.buf, 0)
+	case len(c.buf) > 0 && c.buf[0] <= 1:
+		*v, c.buf = c.buf[0] == 1, c.buf[1:]
+	default:
+		*v = false
 		c.Fail("bad boolean")
-	}
-	if c.reading {
-		*v = b == 1
 	}
 }
 
@@ -263,6 +266,22 @@ func Each[T any](c *Coder, v *[]T, limit int, code func(*Coder, *T)) {
 		*v = append(*v, zero)
 		code(c, &(*v)[i])
 	}
+}
+
+// Arrays is List for elements that are Fixed. It moves them all at once.
+func Arrays[T ~[16]byte | ~[32]byte](c *Coder, v *[]T, limit int) {
+	n, size := int(c.length(len(*v), limit)), int(unsafe.Sizeof(*new(T)))
+	if c.reading && n > 0 {
+		if c.memory -= n * size; c.memory < 0 {
+			c.Fail("it would take too much memory")
+		}
+		if n*size > len(c.buf) {
+			c.Fail("truncated")
+			return
+		}
+		*v = make([]T, n)
+	}
+	c.Fixed(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(*v))), n*size))
 }
 
 // Pointer is a pointer to a T that is a Value.

@@ -49,6 +49,27 @@ func TestRoundTrip(t *testing.T) {
 	})
 }
 
+func TestArraysAreCodedAsAListIs(t *testing.T) {
+	asList := func(v *[][16]byte) Func {
+		return func(c *Coder) { Each(c, v, 3, func(c *Coder, e *[16]byte) { c.Fixed(e[:]) }) }
+	}
+	asArrays := func(v *[][16]byte) Func { return func(c *Coder) { Arrays(c, v, 3) } }
+	rapid.Check(t, func(t *rapid.T) {
+		data := append([]byte{rapid.ByteRange(0, 4).Draw(t, "count")}, rapid.SliceOfN(rapid.Byte(), 64, 64).Draw(t, "bytes")...)
+		data = data[:1+16*rapid.IntRange(0, 4).Draw(t, "elements")-rapid.IntRange(0, 1).Draw(t, "cut")]
+		limit := rapid.IntRange(0, 80).Draw(t, "memory")
+		var list, arrays [][16]byte
+		wantMemory, wantErr := DecodeWithin(data, asList(&list), limit)
+		memory, err := DecodeWithin(data, asArrays(&arrays), limit)
+		if (err == nil) != (wantErr == nil) {
+			t.Fatalf("a list gives %v, and arrays give %v", wantErr, err)
+		}
+		if err == nil && (memory != wantMemory || !reflect.DeepEqual(arrays, list) || string(Encode(asArrays(&arrays))) != string(data)) {
+			t.Fatalf("a list is %v in %d bytes, and arrays are %v in %d", list, wantMemory, arrays, memory)
+		}
+	})
+}
+
 func TestMalformed(t *testing.T) {
 	if err := Decode(make([]byte, 7), new(sample)); err != nil {
 		t.Fatal(err)

@@ -45,7 +45,7 @@ func (t *Tag) Code(c *codec.Coder) { c.Fixed(t[:]) }
 type Path []Tag
 
 func (p *Path) Code(c *codec.Coder) {
-	codec.List(c, (*[]Tag)(p), MaxDepth)
+	codec.Arrays(c, (*[]Tag)(p), MaxDepth)
 	if slices.ContainsFunc(*p, func(t Tag) bool { return t != t.Name() }) {
 		c.Fail("a tag that no name has") // it would be a second way to an entry, past the rules
 	}

@@ -46,7 +46,7 @@ type Frontier struct {
 
 func (f *Frontier) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Size)
-	codec.List(c, &f.Peaks, 64)
+	codec.Arrays(c, &f.Peaks, 64)
 	if f.Size > MaxHistory || len(f.Peaks) != bits.OnesCount64(f.Size) {
 		c.Fail("bad frontier")
 	}
@@ -68,6 +68,9 @@ func (f Frontier) Head() Head {
 	}
 	return Head{f.Size, fold(f.Peaks[:last], f.Peaks[last])}
 }
+
+// HeadAfter returns the head that the history would have with one more epoch.
+func (f Frontier) HeadAfter(leaf Hash) Head { return Head{f.Size + 1, fold(f.Peaks, leaf)} }
 
 // fold returns the root of a history that ends with the subtree root.
 func fold(peaks []Hash, root Hash) Hash {
@@ -126,7 +129,7 @@ func AppendSpan(span []Hash, from, to uint64, subtree func(level int, index uint
 }
 
 // CodeConsistencyProof codes the roots between two sizes.
-func CodeConsistencyProof(c *codec.Coder, span *[]Hash) { codec.List(c, span, 128) }
+func CodeConsistencyProof(c *codec.Coder, span *[]Hash) { codec.Arrays(c, span, 128) }
 
 // A Checkpoint is a head that a node signed, opened to show its last header.
 // The signature is no reason to believe it: it makes a lie provable.
@@ -153,19 +156,14 @@ func (p *Checkpoint) Code(c *codec.Coder) {
 func (p *Checkpoint) Size() uint64 { return p.Header.Size() }
 
 // Frontier returns the whole history, with the last header.
-func (p *Checkpoint) Frontier() Frontier { return p.FrontierIn(nil) }
-
-// FrontierIn is Frontier that uses room for as long as that is large enough.
-func (p *Checkpoint) FrontierIn(room []Hash) Frontier {
-	f := p.Before.CloneIn(room)
+func (p *Checkpoint) Frontier() Frontier {
+	f := p.Before.Clone()
 	f.Append(&p.Header)
 	return f
 }
 
 // Head returns the head that was signed.
-func (p *Checkpoint) Head() Head {
-	return Head{p.Before.Size + 1, fold(p.Before.Peaks, p.Header.Leaf())}
-}
+func (p *Checkpoint) Head() Head { return p.Before.HeadAfter(p.Header.Leaf()) }
 
 // A Vouch is a device's word that it had reason to accept the history at size
 // Base, and replayed every epoch from there to size Size. It counts only for heads
@@ -248,7 +246,7 @@ type InclusionProof struct {
 
 func (p *InclusionProof) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Sides)
-	codec.List(c, &p.Siblings, 63)
+	codec.Arrays(c, &p.Siblings, 63)
 	if p.Sides>>len(p.Siblings) != 0 {
 		c.Fail("bad inclusion proof")
 	}

@@ -137,7 +137,7 @@ func (d *TallyDelta) Code(c *codec.Coder) {
 	codec.Uint(c, &d.From)
 	c.Bytes(&d.Dropped, MaxPins*8)
 	c.Bytes(&d.Listed, MaxPins*8)
-	codec.List(c, &d.Roots, MaxPins)
+	codec.Arrays(c, &d.Roots, MaxPins)
 	c.Bytes(&d.Seen, MaxDevices*16)
 	codec.Uint(c, &d.Top)
 	codec.Uint(c, &d.LowBits)

@@ -1,6 +1,8 @@
 package format
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"strings"
 
@@ -65,44 +67,68 @@ func listToDepth(sorted []Touch, depth int) TouchList {
 func (l *TouchList) Code(c *codec.Coder) { c.String((*string)(l), MaxTouchList) }
 
 // Meets reports whether the list may have a path above, at or below this one. One that is cut short meets every path.
-func (l TouchList) Meets(path Path) bool { return l.meetsWithin(path, MaxDepth) }
-
-// meetsWithin is Meets that passes over paths with more than so many names.
-func (l TouchList) meetsWithin(path Path, deepest int) bool {
-	for len(l) > 0 {
-		depth := int(l[0])
-		end := 1 + depth*touchWidth
-		if end > len(l) {
-			return true
-		}
-		shared := min(depth, len(path))
-		same := 0
-		for same < shared && l[1+same*touchWidth] == path[same][1] && l[2+same*touchWidth] == path[same][2] {
-			same++
-		}
-		if same == shared && depth <= deepest {
-			return true
-		}
-		l = l[end:]
-	}
-	return false
-}
+func (l TouchList) Meets(path Path) bool { return l.MeetsAny([]Query{{Path: path}}) }
 
 // MeetsAny reports whether the epoch with this list may have changed the answer to one of some queries, or the policy.
 // That holds only for those that need no late state: see state.Policy.NeedsLateState.
 func (l TouchList) MeetsAny(queries []Query) bool {
+	return !l.isWhole() || endOfLastMet([]byte(l), queries) > 0
+}
+
+func (l TouchList) isWhole() bool {
+	end := 0
+	for end < len(l) {
+		end += 1 + int(l[end])*touchWidth
+	}
+	return end == len(l)
+}
+
+// endOfLastMet is given whole lists, one after another. It returns where the last Touch ends that meets one of some queries, or 0.
+func endOfLastMet(lists []byte, queries []Query) (end int) {
 	for i := range queries {
-		if q := &queries[i]; q.Kind != Ping && l.meetsWithin(q.Path, q.deepest()) {
-			return true
+		end += queries[i].endOfLastMet(lists[end:])
+	}
+	return end
+}
+
+// Nearly every Touch parts from a query within namesInWord names. Those are compared at once, so that the scan does not branch.
+const namesInWord = 8 / touchWidth
+
+func (q *Query) endOfLastMet(lists []byte) (last int) {
+	path, deepest := q.Path, q.deepest()
+	var start, known uint64 // the path's first names, and the bits that they fill
+	for i := range min(len(path), namesInWord) {
+		start |= uint64(binary.LittleEndian.Uint16(path[i][1:])) << (8 * touchWidth * i)
+		known = known<<(8*touchWidth) | math.MaxUint16
+	}
+	for end := 0; end < len(lists); {
+		depth, names := int(lists[end]), lists[end+1:]
+		end += 1 + depth*touchWidth
+		if len(names) >= 8 && (binary.LittleEndian.Uint64(names)^start)&known&(1<<uint(8*touchWidth*depth)-1) != 0 {
+			continue
+		}
+		if depth <= deepest && beginsWith(names, path[:min(depth, len(path))]) {
+			last = end
 		}
 	}
-	return l == TouchesAll
+	return last
+}
+
+func beginsWith(names []byte, path Path) bool {
+	for i := range path {
+		if names[i*touchWidth] != path[i][1] || names[i*touchWidth+1] != path[i][2] {
+			return false
+		}
+	}
+	return true
 }
 
 // deepest returns how many names a path can have at most, if a change there is to alter the answer.
 // A directory's times and count of subdirectories change with the names in it.
 func (q *Query) deepest() int {
 	switch {
+	case q.Kind == Ping:
+		return 0
 	case q.Shallow && q.Kind == Stat:
 		return len(q.Path) + 1
 	case q.Shallow && q.Kind == List:

@@ -23,7 +23,7 @@ func listOf(paths ...Path) TouchList {
 }
 
 func TestAListMeetsWhatIsAboveAtOrBelowItsPaths(t *testing.T) {
-	path := rapid.Map(rapid.SliceOfN(rapid.ByteRange(0, 2), 0, 4), func(names []byte) Path { return pathOf(names...) })
+	path := rapid.Map(rapid.SliceOfN(rapid.ByteRange(0, 2), 0, 6), func(names []byte) Path { return pathOf(names...) })
 	rapid.Check(t, func(t *rapid.T) {
 		changed, asked := rapid.SliceOfN(path, 0, 6).Draw(t, "changed"), path.Draw(t, "asked")
 		list := listOf(changed...)
@@ -35,6 +35,50 @@ func TestAListMeetsWhatIsAboveAtOrBelowItsPaths(t *testing.T) {
 			t.Errorf("in another order, and twice, the list is %q and not %q", again, list)
 		}
 	})
+}
+
+func TestALogFindsTheLastEpochWhoseListMeetsARead(t *testing.T) {
+	path := rapid.Map(rapid.SliceOfN(rapid.ByteRange(0, 1), 0, 7), func(names []byte) Path { return pathOf(names...) })
+	query := rapid.Custom(func(t *rapid.T) Query {
+		kind := rapid.SampledFrom([]QueryKind{Stat, List, Ping}).Draw(t, "kind")
+		return Query{Kind: kind, Path: path.Draw(t, "asked"), Shallow: rapid.Bool().Draw(t, "shallow")}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		var log TouchLog
+		lists := make([]TouchList, rapid.IntRange(0, 3*leastRoom).Draw(t, "epochs"))
+		var known uint64
+		for i := range lists {
+			lists[i] = listOf(rapid.SliceOfN(path, 0, 2).Draw(t, "changed")...)
+			log.Add(uint64(i), &Summary{HasList: true, Touches: lists[i]})
+			known = max(known, rapid.Uint64Range(0, uint64(i)).Draw(t, "forgotten"))
+			log.ForgetBefore(known)
+		}
+		queries := rapid.SliceOfN(query, 1, 3).Draw(t, "queries")
+		to := rapid.Uint64Range(0, uint64(len(lists))).Draw(t, "to")
+		least := rapid.Uint64Range(0, to).Draw(t, "least")
+		want, bytes := to, 0
+		for want > max(least, known) && !lists[want-1].MeetsAny(queries) {
+			want--
+			bytes += len(lists[want])
+		}
+		if got := log.Untouched(least, to, queries); got != want || log.Bytes(want, to) != bytes {
+			t.Errorf("the log gives %d, with %d bytes from there, and the lists give %d and %d", got, log.Bytes(got, to), want, bytes)
+		}
+	})
+}
+
+// Its last touch would otherwise swallow the start of the next list.
+func TestAListThatIsCutShortHidesNothingInALog(t *testing.T) {
+	var log TouchLog
+	hidden := listOf(pathOf(1))
+	log.Add(0, &Summary{HasList: true, Touches: "\x02\x09"})
+	log.Add(1, &Summary{HasList: true, Touches: hidden})
+	if got := log.Untouched(0, 2, []Query{{Path: pathOf(1)}}); got != 2 {
+		t.Errorf("a read of what the second list has may be answered at size %d", got)
+	}
+	if got := log.Untouched(0, 2, []Query{{Path: pathOf(3)}}); got != 1 {
+		t.Errorf("another read may be answered at size %d", got)
+	}
 }
 
 func TestATouchIsTheSameForAFileAndADirectory(t *testing.T) {

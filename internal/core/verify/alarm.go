@@ -195,7 +195,7 @@ func (c *Client) falseState(reason string) error {
 // not in its history. It returns an *Alarm or an error that wraps ErrProof.
 func (c *Client) CheckDivergence(lost *format.Checkpoint, d *proof.Divergence) error {
 	split := &Split{*lost, *d}
-	if !split.holds() || !c.signedByChartered(&d.Head) {
+	if !split.holds() || !c.signedByChartered(&d.Head, d.Head.Head()) {
 		return badProof("a node denies a head that was signed earlier, and proves nothing")
 	}
 	whose := "a colleague's"

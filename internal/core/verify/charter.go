@@ -157,6 +157,6 @@ func (c *Client) beganUnder(h *format.Charter) bool {
 }
 
 // signedByChartered reports whether a checkpoint's signer is a node that may sign under the client's policy.
-func (c *Client) signedByChartered(p *format.Checkpoint) bool {
-	return signedByNode(p, c.Policy.FS, c.Policy.Nodes) && c.Policy.IsChartered(c.Policy.Nodes[p.Node].Key)
+func (c *Client) signedByChartered(p *format.Checkpoint, head format.Head) bool {
+	return signedByNodeAs(p, head, c.Policy.FS, c.Policy.Nodes) && c.Policy.IsChartered(c.Policy.Nodes[p.Node].Key)
 }

@@ -28,13 +28,13 @@ func TestAStateIsFreshJustIfEveryListUpToTheTicketIsKnownAndSparesTheRead(t *tes
 				known = next
 			case 1:
 				known = max(known, rapid.Uint64Range(0, next).Draw(t, "accepted"))
-				log.forgetBefore(known)
+				log.ForgetBefore(known)
 			case 2: // a reply that is refused
 				twin := log
-				twin.add(next, &kinds[1])
+				twin.Add(next, &kinds[1])
 			}
 			kind := rapid.IntRange(0, len(kinds)-1).Draw(t, "kind")
-			log.add(next, &kinds[kind])
+			log.Add(next, &kinds[kind])
 			spares[next] = kind > 1
 			if next++; kind == 0 {
 				known = next

@@ -66,7 +66,7 @@ func (x *trial) try(t *testing.T, s scene, data []byte) bool {
 	truth := s.state(c.Size())
 	for _, r := range a.Reads {
 		for i, found := range r.Answers {
-			if !reflect.DeepEqual(found, fx.Must(s.Past.View(a.At.Size)).Query(new(merkle.Walk), &x.reads[r.ID].Queries[i])) {
+			if !reflect.DeepEqual(found, fx.Must(s.Past.View(a.At.Size())).Query(new(merkle.Walk), &x.reads[r.ID].Queries[i])) {
 				t.Fatalf("a false answer was accepted: %+v", found)
 			}
 		}

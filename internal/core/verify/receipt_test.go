@@ -86,7 +86,7 @@ func TestAReadIsAnsweredFromAnAcceptedStateThatNoListHasTouched(t *testing.T) {
 		"a false tally":          func(r *proof.Reply) { r.Tally = new(format.TallyDelta) },
 		"the newest state":       func(r *proof.Reply) { r.Witness = fx.Must(s.Archive().OldState(5, 5, first.Queries)).Witness },
 	})
-	if got.Reads[0].Answers[0].Entry.Content.Size != 1 || got.At != s.History.Head(2) || b.Size() != 2 || b.Newest().Head() != s.History.Head(5) {
+	if got.Reads[0].Answers[0].Entry.Content.Size != 1 || got.At.Head() != s.History.Head(2) || b.Size() != 2 || b.Newest().Head() != s.History.Head(5) {
 		t.Fatalf("got %+v at %d", got, b.Size())
 	}
 	if b.Finish(); b.Sealed() || !b.HasPin() || b.SignCounted(seal).View != s.History.Head(5) {
@@ -104,7 +104,7 @@ func TestADeviceThatHasReplayedFurtherStillReadsAtItsReceipt(t *testing.T) {
 	got := s.rejectAll(b, s.atOwnHead(b, read), spoilers{
 		"the accepted state": func(r *proof.Reply) { r.Witness = fx.Must(s.Archive().OldState(5, 5, read.Queries)).Witness },
 	})
-	if got.Reads[0].Answers[0].Entry.Content.Size != 2 || got.At != s.History.Head(4) || b.Shown() != 4 {
+	if got.Reads[0].Answers[0].Entry.Content.Size != 2 || got.At.Head() != s.History.Head(4) || b.Shown() != 4 {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -281,7 +281,7 @@ func TestAReceiptBehindTheHeadIsShownAndHasItsPolicy(t *testing.T) {
 	s.Order(nil)
 	s.accept(b, s.jump(b))
 	got := s.rejectAll(b, s.atOwnHead(b, first), spoilers{"no header": func(r *proof.Reply) { r.Headers, r.OldHeaders = nil, nil }})
-	if got.At != s.History.Head(4) || got.Reads[0].Answers[0].Entry.Content.Size != 2 {
+	if got.At.Head() != s.History.Head(4) || got.Reads[0].Answers[0].Entry.Content.Size != 2 {
 		t.Errorf("got %+v", got)
 	}
 	outdated := s.atOwnHead(b, second)

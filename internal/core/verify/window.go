@@ -36,7 +36,7 @@ func (w *Window) Code(c *codec.Coder) {
 func codeLeaves(c *codec.Coder, leaves *[]format.Hash, lagged *[]format.LagSummary) {
 	arePlain := len(*leaves) > len(*lagged)
 	if c.Mark(&arePlain); arePlain {
-		if codec.List(c, leaves, proof.MaxSummaries); len(*leaves) == 0 {
+		if codec.Arrays(c, leaves, proof.MaxSummaries); len(*leaves) == 0 {
 			c.Fail("a mark before no leaves")
 		}
 		return
@@ -76,7 +76,31 @@ func (w *Window) moveTo(before format.Frontier, h *format.Header, t format.Tally
 
 // sumsUp reports whether the window has the leaf of this very header.
 func (w *Window) sumsUp(h *format.Header) bool {
-	return h.Pinning && h.Number >= w.Start() && h.Number < w.End() && w.Leaves[h.Number-w.Start()] == h.Leaf()
+	return w.hasLeafFor(h) && w.leafOf(h) == h.Leaf()
+}
+
+func (w *Window) hasLeafFor(h *format.Header) bool {
+	return h.Pinning && h.Number >= w.Start() && h.Number < w.End()
+}
+
+// leafOf is Leaf for a header that has been found on the window's history, and need not be hashed again.
+func (w *Window) leafOf(h *format.Header) format.Hash {
+	if w.hasLeafFor(h) {
+		return w.Leaves[h.Number-w.Start()]
+	}
+	return h.Leaf()
+}
+
+// headOf is Head for a checkpoint with such a header.
+func (w *Window) headOf(p *format.Checkpoint) format.Head {
+	return p.Before.HeadAfter(w.leafOf(&p.Header))
+}
+
+// frontierOf is Frontier for one. It uses room for as long as that is large enough.
+func (w *Window) frontierOf(p *format.Checkpoint, room []format.Hash) format.Frontier {
+	history := p.Before.CloneIn(room)
+	history.AppendLeaf(w.leafOf(&p.Header))
+	return history
 }
 
 // extend grows a history that is at least as large as the tally's towards a size, as far as the leaves go.

@@ -171,7 +171,7 @@ func (w *world) receive(d *device, reply *proof.Reply, lied bool) {
 	}
 	for _, r := range a.Reads {
 		delete(d.reads, r.ID)
-		d.answered = max(d.answered, a.At.Size)
+		d.answered = max(d.answered, a.At.Size())
 		w.note("verified read")
 	}
 	for _, s := range a.Saves {

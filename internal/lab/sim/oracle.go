@@ -145,8 +145,8 @@ func (w *world) judgeReply(d *device, before, rested *point, a *verify.Accepted)
 	}
 	w.require(len(a.Unknown) == 0 || d.restored, "P7: device %d lost track of a structure", d.Device)
 	for _, r := range a.Reads {
-		w.require(p.extends(w.points[a.At]), "P2: device %d read a state that it has not accepted", d.Device)
-		w.judgeRead(d, w.points[a.At], d.reads[r.ID], &r.Answers[0])
+		w.require(p.extends(w.points[a.At.Head()]), "P2: device %d read a state that it has not accepted", d.Device)
+		w.judgeRead(d, w.points[a.At.Head()], d.reads[r.ID], &r.Answers[0])
 	}
 }
 

@@ -15,7 +15,7 @@ func (rp *Replier) Need(r *Read, least uint64) uint64 {
 	if r.Late || least > r.Epoch {
 		return r.Epoch + 1
 	}
-	need := rp.history.Untouched(max(least, r.Epoch-min(r.Epoch, MaxLag)), r.Epoch, r.Queries)
+	need := rp.history.Touches().Untouched(max(least, r.Epoch-min(r.Epoch, MaxLag)), r.Epoch, r.Queries)
 	if !rp.history.Recent(need) { // a state that has left memory can take seconds to rebuild
 		return r.Epoch + 1
 	}
@@ -33,12 +33,13 @@ func (b *replyBuilder) mayKeepState(plan *Plan) bool {
 	if receipt == nil || own < max(plan.KeepsFrom, receipt.PolicySince, b.history.Horizon()) || !b.history.Recent(own) {
 		return false
 	}
-	if receipt.Size() > own+keptEpochs || b.history.ListBytes(own, receipt.Size()) > keptBytes {
+	touches := b.history.Touches()
+	if receipt.Size() > own+keptEpochs || touches.Bytes(own, receipt.Size()) > keptBytes {
 		return false
 	}
 	needsJump := func(r *Read) bool {
 		isHelped := own < r.Need && r.Need <= plan.Jump.Size
-		return isHelped && (r.Need > r.Epoch || b.history.Untouched(own, r.Need, r.Queries) > own)
+		return isHelped && (r.Need > r.Epoch || touches.Untouched(own, r.Need, r.Queries) > own)
 	}
 	return !slices.ContainsFunc(plan.Reads, needsJump)
 }

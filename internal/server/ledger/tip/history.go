@@ -31,7 +31,8 @@ type History struct {
 	policies          *policyCache
 	encodedAmendments encodedAmendments
 
-	shown atomic.Pointer[epoch.Epoch] // the tip, set before the mutex is released
+	shown   atomic.Pointer[epoch.Epoch] // the tip, set before the mutex is released
+	touches atomic.Pointer[format.TouchLog]
 
 	mu           sync.RWMutex
 	recent       []*epoch.Epoch // the newest epochs; those from firstFull on are whole
@@ -60,7 +61,9 @@ type History struct {
 
 // NewHistory returns one that can be used after StartAt or StartEmpty.
 func NewHistory(db *store.DB) *History {
-	return &History{db: db, policies: new(policyCache), epochByStamp: map[format.Stamp]uint64{}}
+	hist := &History{db: db, policies: new(policyCache), epochByStamp: map[format.Stamp]uint64{}}
+	hist.touches.Store(new(format.TouchLog))
+	return hist
 }
 
 // Tip returns the newest epoch. It never waits.

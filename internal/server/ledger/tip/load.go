@@ -74,6 +74,7 @@ func (hist *History) StartAt(tip *epoch.Epoch, t *store.Target) error {
 	}
 	hist.recent, hist.firstFull, hist.saved = []*epoch.Epoch{tip}, tip.Header.Number, tip
 	hist.savedIndex, hist.savedLimits, hist.savedVouches = t.Index(), t.Limits, &t.Vouches
+	hist.addTouches(tip)
 	hist.shown.Store(tip)
 	return nil
 }

@@ -99,6 +99,7 @@ func (hist *History) publish(e *epoch.Epoch) {
 	hist.recent, hist.weight = append(hist.recent, e), hist.weight+e.Weight
 	e.Summary = e.Header.Summary()
 	hist.subtrees.append(e.Summary.Leaf())
+	hist.addTouches(e)
 	for i := range e.Counted {
 		hist.epochByStamp[epoch.StampOf(&e.Counted[i].Structure)] = e.Header.Number
 	}

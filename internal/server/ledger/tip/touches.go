@@ -1,28 +1,20 @@
 package tip
 
-import "forkguard.dev/forkguard/internal/core/format"
+import (
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+)
 
-// Untouched returns the smallest size, down to least, from which no epoch up to another size has
-// changed the answers to some queries. An epoch with no list counts as a change, and so does one that has left memory.
-func (hist *History) Untouched(least, to uint64, queries []format.Query) uint64 {
-	hist.mu.RLock()
-	defer hist.mu.RUnlock()
-	for ; to > least; to-- {
-		if e := hist.inMemory(to - 1); e == nil || !e.Summary.HasList || e.Summary.Touches.MeetsAny(queries) {
-			break
-		}
-	}
-	return to
-}
+// touchEpochs is how many epochs' lists are kept, which is several times what a reply looks at.
+const touchEpochs = 4096
 
-// ListBytes returns how long the lists of the epochs between two sizes are, as far as those are in memory.
-func (hist *History) ListBytes(from, to uint64) (bytes int) {
-	hist.mu.RLock()
-	defer hist.mu.RUnlock()
-	for number := from; number < to; number++ {
-		if e := hist.inMemory(number); e != nil {
-			bytes += len(e.Summary.Touches)
-		}
-	}
-	return bytes
+// Touches returns the lists of the newest epochs. It never waits.
+func (hist *History) Touches() *format.TouchLog { return hist.touches.Load() }
+
+// addTouches is for the goroutine that publishes. Readers never look beyond the end of their own copy.
+func (hist *History) addTouches(e *epoch.Epoch) {
+	log := *hist.Touches()
+	log.Add(e.Header.Number, &e.Summary)
+	log.ForgetBefore(e.Size() - min(e.Size(), touchEpochs))
+	hist.touches.Store(&log)
 }
