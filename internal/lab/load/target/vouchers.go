@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/lab/netcut"
+	sockets "forkguard.dev/forkguard/internal/sys/socket"
 )
 
 // A cable is one user's access to the network, which a fault can take away.
@@ -36,7 +37,7 @@ func (c *cable) connect(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{conn, c}
+	s := &socket{sockets.Direct(conn), c}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sockets[s] = true
