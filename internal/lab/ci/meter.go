@@ -41,7 +41,7 @@ func (m *meter) sample() {
 	var total, free, available int64
 	memory, _ := os.ReadFile("/proc/meminfo")
 	fmt.Sscanf(strings.Join(strings.Fields(string(memory)), " "), "MemTotal: %d kB MemFree: %d kB MemAvailable: %d", &total, &free, &available)
-	m.load.shortOfMemory = available < total/4
+	m.load.shortOfMemory = available < total/8
 }
 
 // summary describes the load since the last summary.

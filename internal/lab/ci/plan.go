@@ -83,7 +83,7 @@ func (p *plan) jobs(stages []string) ([]*job, error) {
 			// By default the race detector maps its memory anew for every large allocation. On a virtual
 			// machine with a busy host that is many times slower than clearing it, which checks the same.
 			env := []string{"GORACE=clear_shadow_mmap_threshold=1073741824 atexit_sleep_ms=0"}
-			first = append(first, p.compile("race", true, p.links(suite{stage: stage, race: true, env: env, files: onDisk})))
+			later = append(later, p.compile("race", true, p.links(suite{stage: stage, race: true, env: env, files: onDisk})))
 		case "lint":
 			later = append(later, p.known(job{stage: stage, class: filler, args: []string{".ci/lint"}}))
 		case "ceph", "minio":
@@ -104,7 +104,7 @@ func (p *plan) jobs(stages []string) ([]*job, error) {
 		}
 	}
 	if len(later) > 0 {
-		first = append(first, p.compile("plain", false, later))
+		first = append(first, p.compile("plain", false, []*job{p.buildProgram(later)}))
 	}
 	return first, nil
 }
@@ -114,6 +114,14 @@ func (p *plan) compile(name string, race bool, later []*job) *job {
 	args := []string{"go", "list", "-tags=slow", fmt.Sprint("-race=", race), "-export", "-f", "{{/* nothing */}}", "./..."}
 	return p.known(job{stage: "build", name: name, class: build, args: args, then: func(string) []*job { return later }})
 }
+
+// buildProgram builds what clustertest.Build would, once for all tests.
+func (p *plan) buildProgram(later []*job) *job {
+	const script = `mkdir -p "${0%/*}" && built=$(go tool -n forkguard.dev/forkguard/cmd/forkguard) && cp "$built" "$0"`
+	return &job{stage: "build", name: "program", class: build, args: []string{"sh", "-c", script, p.program()}, then: func(string) []*job { return later }}
+}
+
+func (p *plan) program() string { return filepath.Join(p.scratch.work, "program", "forkguard") }
 
 // A suite is one run of both tiers of the Go tests, in real time.
 type suite struct {
@@ -160,7 +168,7 @@ func (p *plan) test(s suite, pkg, program, name string) *job {
 	if name != "" {
 		args = append(args, "-test.run=^"+name+"$")
 	}
-	env := append(slices.Clone(s.env), fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), 8)))
+	env := append(slices.Clone(s.env), fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), 8)), "FORKGUARD_TEST_PROGRAM="+p.program())
 	return p.known(job{stage: s.stage, name: strings.TrimSpace(pkg + " " + name), dir: pkg, files: s.files, env: env, args: args, ownMounts: p.canMount, judge: judgeTests})
 }
 

@@ -18,6 +18,10 @@ import (
 // built is a path in Go's build cache, so nothing is left to clean up and
 // packages that are tested together share one build.
 var built = sync.OnceValues(func() (string, error) {
+	// CI sets this, since its hundreds of processes would each spend seconds to find the build up to date.
+	if path := os.Getenv("FORKGUARD_TEST_PROGRAM"); path != "" {
+		return path, nil
+	}
 	// One build at a time, or a second could still be writing the file that the
 	// first has begun to run.
 	lock, err := os.Open(os.TempDir())
