@@ -38,7 +38,7 @@ type page[T cell] struct {
 type editor struct{ _ byte }
 
 // A Run is one of changes to a vector and to seen sizes, which copies each page only once. Until
-// it ends, a copy of either is no snapshot, and must not be hashed. The zero value is ready.
+// its last change, a copy of either is no snapshot, and must not be hashed. The zero value is ready.
 type Run struct{ by *editor }
 
 func (r *Run) editor() *editor {
@@ -53,9 +53,6 @@ func (r *Run) Count(v *Vector, s Slot) { v.tree = v.tree.set(r.editor(), uint64(
 
 // See sets a device's seen size.
 func (r *Run) See(s *Seen, d DeviceID, size uint64) { s.tree = s.tree.set(r.editor(), uint64(d), size) }
-
-// End leaves all pages as they are for good. Any further change begins a new run.
-func (r *Run) End() { r.by = nil }
 
 // span returns how many low bits of an index vary within a page of a level.
 func span(level uint8) uint8 { return cellBits + branchBits*level }

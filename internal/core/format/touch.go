@@ -43,16 +43,16 @@ func NewTouchList(touches []Touch) TouchList {
 		return ""
 	}
 	slices.Sort(touches)
+	var room [MaxTouchList + 1 + maxTouchDepth*touchWidth]byte
 	for depth := maxTouchDepth; ; depth-- {
-		if list := listToDepth(touches, depth); len(list) <= MaxTouchList {
-			return list
+		if list := appendToDepth(room[:0], touches, depth); len(list) <= MaxTouchList {
+			return TouchList(list)
 		}
 	}
 }
 
-// listToDepth stops once the list is too long.
-func listToDepth(sorted []Touch, depth int) TouchList {
-	list := make([]byte, 0, 128)
+// appendToDepth stops once the list is too long.
+func appendToDepth(list []byte, sorted []Touch, depth int) []byte {
 	var last Touch
 	for i := 0; i < len(sorted) && len(list) <= MaxTouchList; i++ {
 		if i > 0 && strings.HasPrefix(string(sorted[i]), string(last)) {
@@ -61,7 +61,7 @@ func listToDepth(sorted []Touch, depth int) TouchList {
 		last = sorted[i][:min(len(sorted[i]), depth*touchWidth)]
 		list = append(append(list, byte(len(last)/touchWidth)), last...)
 	}
-	return TouchList(list)
+	return list
 }
 
 func (l *TouchList) Code(c *codec.Coder) { c.String((*string)(l), MaxTouchList) }

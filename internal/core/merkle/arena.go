@@ -15,9 +15,10 @@ type Arena struct {
 	copies   map[*Node]*Node // of the roots that a walk was given
 	held     []Lease
 	steps    []byte // of its runs
+	values   []byte // of its new leaves
 }
 
-const blockNodes, keptBlocks = 256, 128
+const blockNodes, keptBlocks, keptValues = 256, 128, 256 << 10
 
 var rooms = sync.Pool{New: func() any { return &Arena{borrowed: true} }}
 
@@ -37,7 +38,7 @@ func (r *Arena) Release() {
 	}
 	clear(r.copies)
 	clear(r.held)
-	r.used, r.held, r.steps = 0, r.held[:0], r.steps[:0]
+	r.used, r.held, r.steps, r.values = 0, r.held[:0], r.steps[:0], r.values[:0]
 	rooms.Put(r)
 }
 
@@ -53,10 +54,30 @@ func (r *Arena) new() *Node {
 	return n
 }
 
+// bytes returns an empty slice with room for so many.
+func (r *Arena) bytes(size int) []byte {
+	if r == nil || !r.borrowed {
+		return make([]byte, 0, size)
+	}
+	if cap(r.values)-len(r.values) < size {
+		r.values = make([]byte, 0, max(size, min(2*cap(r.values), keptValues)))
+	}
+	start := len(r.values)
+	r.values = r.values[:start+size]
+	return r.values[start:start:len(r.values)]
+}
+
 // Leaf is like the function of that name.
 func (r *Arena) Leaf(tag format.Tag, value []byte) *Node {
 	n := r.new()
 	n.kind, n.tag, n.data = kindLeaf, tag, value
+	return n
+}
+
+func (r *Arena) dir(tag format.Tag, value []byte, children *Node) *Node {
+	n, valueHash := r.new(), format.Sum(format.DomainTrieValue, value) // every proof of a path below needs that
+	n.kind, n.tag, n.data = kindLeaf|flagDir, tag, value
+	n.child = [2]*Node{children, r.Stub(&valueHash, nil, 0)}
 	return n
 }
 

@@ -55,9 +55,7 @@ func Leaf(tag format.Tag, value []byte) *Node { return (*Arena)(nil).Leaf(tag, v
 
 // Dir returns a leaf that carries the trie children.
 func Dir(tag format.Tag, value []byte, children *Node) *Node {
-	// Every proof of a path below needs the value's hash.
-	closed := Stub(format.Sum(format.DomainTrieValue, value), nil, 0)
-	return &Node{kind: kindLeaf | flagDir, tag: tag, data: value, child: [2]*Node{children, closed}}
+	return (*Arena)(nil).dir(tag, value, children)
 }
 
 // Stub stands for the trie with hash h. If from is not nil, it can open it.

@@ -168,6 +168,25 @@ func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 	return n
 }
 
+// Buffer returns an empty slice with room for so many bytes, which lasts as long as w's tries.
+func (w *Walk) Buffer(size int) []byte { return w.arena.bytes(size) }
+
+// Leaf is like the function of that name, and lasts as long as w's tries.
+func (w *Walk) Leaf(tag format.Tag, value []byte) *Node { return w.made(w.arena.Leaf(tag, value)) }
+
+// Dir is like the function of that name, and lasts as long as w's tries.
+func (w *Walk) Dir(tag format.Tag, value []byte, children *Node) *Node {
+	return w.made(w.arena.dir(tag, value, children))
+}
+
+// made marks a new leaf, which is in no witness.
+func (w *Walk) made(leaf *Node) *Node {
+	if w.recording {
+		leaf.child[0], leaf.seen, leaf.valued().whole = w.arena.adopt(leaf.child[0]), true, true
+	}
+	return leaf
+}
+
 // WithChildren returns a directory's leaf with another trie. It does not read
 // the value, so a witness need not hold those of a path's ancestors.
 func (w *Walk) WithChildren(dir, children *Node) *Node {

@@ -50,10 +50,10 @@ func (ed *editor) noteReplacement(path format.Path, p placement) {
 	ed.account.replaced = append(ed.account.replaced, replacement{path, ed.walk.Get(dir, p.tag), p.leaf})
 }
 
-// takeReplacements returns one for each path that the last change altered.
+// takeReplacements returns one for each path that the last change altered. They are good until the next.
 func (a *account) takeReplacements() []replacement {
 	all := a.replaced
-	a.replaced = nil
+	a.replaced = all[:0]
 	if len(all) == 1 {
 		return all
 	}

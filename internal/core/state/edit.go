@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -32,8 +33,9 @@ type editor struct {
 	protected    *format.Rule // the protected directory that it wrote in, if any
 }
 
-func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp, token *format.TokenGrant) (*editor, format.Result) {
-	ed := &editor{walk: w, policy: s.Policy, token: token, root: s.Files, time: u.Time}
+// edit applies an update to a state. The editor forgets any earlier one, and only keeps the memory of its lists.
+func (ed *editor) edit(s *State, w *merkle.Walk, u *format.Update, first format.Stamp, token *format.TokenGrant) format.Result {
+	*ed = editor{walk: w, policy: s.Policy, token: token, root: s.Files, time: u.Time, touched: ed.touched[:0], account: account{replaced: ed.account.replaced[:0]}}
 	ed.singleChange = len(u.Changes) == 1
 	ed.records.Registry = s.Registry
 	ed.limit = w.Cost() + MaxCost - changesSize(u.Changes)
@@ -47,14 +49,14 @@ func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp, token
 			status = ed.chargeChange(&u.Changes[i], uint16(i))
 		}
 		if status != format.OK {
-			return ed, format.Result{Status: status, Change: uint16(i)}
+			return format.Result{Status: status, Change: uint16(i)}
 		}
 	}
 	result := ed.settleCharges()
 	if result.Status == format.OK && ed.keepsScratch {
 		result = format.KeepsScratch
 	}
-	return ed, result
+	return result
 }
 
 func (ed *editor) overBudget() bool { return ed.walk.Cost() > ed.limit }
@@ -110,9 +112,15 @@ func decodeEntry(value []byte) (e format.Entry) {
 	return e
 }
 
-func encodeEntry(e *format.Entry) []byte {
+// EntryID returns the ID in an encoded entry, which is its second field.
+func EntryID(value []byte) format.Stamp {
+	id, _ := binary.Uvarint(value[min(len(value), 1):])
+	return format.Stamp(id)
+}
+
+func encodeEntry(w *merkle.Walk, e *format.Entry) []byte {
 	const usualNumbers = 96 // and a root
-	c := codec.Writer(make([]byte, 0, usualNumbers+len(e.Name)+len(e.Xattrs)+len(e.Content.Secret)))
+	c := codec.Writer(w.Buffer(usualNumbers + len(e.Name) + len(e.Xattrs) + len(e.Content.Secret)))
 	e.Code(&c)
 	return c.Written()
 }
@@ -380,13 +388,13 @@ func (ed *editor) setVersion(e *format.Entry) {
 func (ed *editor) put(path format.Path, e *format.Entry, old *merkle.Node, newName bool) {
 	ed.setVersion(e)
 	_, tag := split(path)
-	leaf := merkle.Leaf(tag.File(), encodeEntry(e))
+	leaf := ed.walk.Leaf(tag.File(), encodeEntry(ed.walk, e))
 	if e.Kind == format.Dir {
 		var children *merkle.Node
 		if old != nil {
 			children = old.Children()
 		}
-		leaf = merkle.Dir(tag, ed.walk.Value(leaf), children)
+		leaf = ed.walk.Dir(tag, ed.walk.Value(leaf), children)
 	}
 	p := placement{tag: leaf.Tag(), leaf: leaf, namesChange: newName}
 	if newName {
@@ -449,5 +457,5 @@ func (ed *editor) set(dir *merkle.Node, path format.Path, p placement) (*merkle.
 		e.Height = height
 		above = heightAbove(&e)
 	}
-	return ed.walk.Set(dir, path[0], merkle.Dir(path[0], encodeEntry(&e), children)), above
+	return ed.walk.Set(dir, path[0], ed.walk.Dir(path[0], encodeEntry(ed.walk, &e), children)), above
 }

@@ -2,21 +2,13 @@ package state
 
 import "forkguard.dev/forkguard/internal/core/format"
 
-// see takes a device's word that it has had a head of some size.
-func (e *EpochBuilder) see(d format.DeviceID, size uint64) {
-	if size > e.Tally.Seen.At(d) {
-		e.run.See(&e.Tally.Seen, d, size)
-		e.Advanced = append(e.Advanced, d)
-	}
-}
-
 // Release applies a release. The caller checks its signature and its view. Its device must have been
 // enrolled when the epoch began, so its place among the structures does not matter.
 func (e *EpochBuilder) Release(r *format.Release) error {
 	if e.firstPolicy.Device(r.Device) == nil {
 		return ErrNotEnrolled
 	}
-	e.see(r.Device, r.View.Size)
+	e.note(r.Device, progress{seen: r.View.Size})
 	e.PinChanges.Releases = append(e.PinChanges.Releases, *r)
 	return nil
 }
@@ -36,6 +28,7 @@ type Ending struct {
 // e.State is the new state, and e.PinChanges is whole.
 func (e *EpochBuilder) End(ending Ending) (format.Header, format.MerkleList) {
 	h, list := e.endStructures(ending.Tickets)
+	e.Advanced()
 	listed := len(e.firstPolicy.Devices)
 	if !h.Pinning {
 		listed = 0
@@ -45,7 +38,7 @@ func (e *EpochBuilder) End(ending Ending) (format.Header, format.MerkleList) {
 	h.Vector = e.Vector.Hash()
 
 	h.Listing = ending.Base == 0
-	h.Touches, h.Lag = e.touchList(), 0
+	h.Touches, h.Lag = e.touchList, 0
 	if !h.Listing {
 		h.Touches, h.Lag = "", e.lag(ending.Base)
 	}
@@ -59,13 +52,6 @@ func (e *EpochBuilder) End(ending Ending) (format.Header, format.MerkleList) {
 	h.Seen = e.Tally.Seen.Hash()
 	h.Releases = e.PinChanges.Hash()
 	return h, list
-}
-
-func (e *EpochBuilder) touchList() format.TouchList {
-	if len(e.Amendments) > 0 {
-		return format.TouchesAll
-	}
-	return format.NewTouchList(e.touched)
 }
 
 // lag returns that of an epoch with no list.
@@ -94,19 +80,19 @@ func (e *EpochBuilder) EndAs(h *format.Header, c *format.PinChanges) (format.Hea
 // endBeforePins ends an epoch as earlier releases did.
 func (e *EpochBuilder) endBeforePins(tickets format.Hash) (format.Header, format.MerkleList) {
 	h, list := e.endStructures(tickets)
-	if len(e.leaves) > 0 {
+	if len(e.placed) > 0 {
 		h.Vector = e.Vector.FlatHash()
 	}
 	e.Tally = format.Tally{}
-	e.Advanced = nil
 	return h, list
 }
 
 func (e *EpochBuilder) endStructures(tickets format.Hash) (format.Header, format.MerkleList) {
-	e.run.End()
-	list, h := format.NewMerkleList(e.leaves), e.header
+	e.raiseCounters()
+	e.makeLists()
+	list, h := e.countedList, e.header
 	h.Counted, h.Tickets = list.Root(), tickets
-	if len(e.leaves) > 0 {
+	if len(e.placed) > 0 {
 		h.Files, h.Registry, h.Policy = e.Files.Hash(), e.Registry.Hash(), e.Policy.Hash
 	}
 	return h, list

@@ -336,7 +336,7 @@ func (ed *editor) recount(trie *merkle.Node, id format.Stamp, path format.Path, 
 	} else if wasZero {
 		ed.records.set(ed.walk, locationTag(e.ID), &location{dir: id, tag: tag})
 	}
-	return ed.walk.Set(trie, tag, merkle.Dir(tag, encodeEntry(&e), children)), wasZero != (e.Linked == 0)
+	return ed.walk.Set(trie, tag, ed.walk.Dir(tag, encodeEntry(ed.walk, &e), children)), wasZero != (e.Linked == 0)
 }
 
 // MayReachOtherNames reports whether a change could alter a linked file under a
@@ -356,7 +356,8 @@ func (s *State) LinkedNames(w *merkle.Walk, by *format.Structure) []format.Path 
 	for i := 0; i < len(by.Update.Changes) && w.Cost() <= limit; i++ {
 		c := &by.Update.Changes[i]
 		if c.Action == format.HardLink || s.meetsLink(w, c) {
-			ed, _ := s.edit(w, &by.Update, format.NewStamp(by.Device, by.Counter, 0), tokenOf(by))
+			ed := new(editor)
+			ed.edit(s, w, &by.Update, format.NewStamp(by.Device, by.Counter, 0), tokenOf(by))
 			return ed.linked
 		}
 	}

@@ -51,10 +51,10 @@ func (e *EpochBuilder) applyJob(s *format.Structure, h format.Hash, void bool) (
 	if !s.Device.IsJob() || s.Op == format.OpAmend || s.Declares {
 		return format.Result{}, ErrNotEnrolled
 	}
-	record := e.Device(e.walk, s.Device)
+	record := e.device(e.walk, s.Device)
 	var last tenancy
 	e.record(e.walk, TenancyTag(s.Device), &last)
-	if !isNext(s, last.counter, record) {
+	if !isNext(s, last.counter, record.Last) {
 		return format.Result{}, ErrNotNext
 	}
 	if err := e.CheckToken(e.walk, &s.Job.Token, e.header.Date); err != nil {
@@ -72,7 +72,7 @@ func (e *EpochBuilder) applyJob(s *format.Structure, h format.Hash, void bool) (
 		record.Void = s.Counter
 		next.incarnation = 0
 	} else {
-		result = e.outcomeInTime(s, &record, void)
+		result = e.outcomeInTime(s, &record.DeviceRecord, void)
 	}
 	if e.tooEarly {
 		return format.Result{}, ErrTooEarly

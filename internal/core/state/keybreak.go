@@ -101,7 +101,7 @@ func (ed *editor) reencrypt(c *format.Change) format.Status {
 	if len(c.Attr.Xattrs) > 0 && format.CiphertextMark(e.Xattrs) == c.Replaced.Xattrs {
 		e.Xattrs = c.Attr.Xattrs
 	}
-	value := encodeEntry(&e)
+	value := encodeEntry(ed.walk, &e)
 	next := merkle.Leaf(leaf.Tag(), value)
 	if leaf.IsDir() {
 		next = merkle.Dir(leaf.Tag(), value, leaf.Children())

@@ -122,7 +122,7 @@ func (x *search) leases(kind format.HoldKind, path format.Path) {
 
 // A visit is a directory of an index that a search has been through.
 type visit struct {
-	dir   string // its entry, which has an ID of its own
+	dir   format.Stamp // each has an ID of its own
 	below bool
 }
 
@@ -159,7 +159,7 @@ func (vs *visits) set(v visit, latest int64) {
 // leasesIn finds the leases on one directory of an index, and perhaps all below it.
 func (x *search) leasesIn(dir *merkle.Node, below bool) {
 	v := visit{below: below}
-	x.unbudgeted(func() { v.dir = string(x.walk.Value(dir)) })
+	x.unbudgeted(func() { v.dir = EntryID(x.walk.Value(dir)) })
 	latest, isVisited := x.visited.get(v)
 	nothingNew := isVisited && (latest == 0 || x.passes(latest))
 	if nothingNew || x.done() {

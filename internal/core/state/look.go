@@ -119,8 +119,8 @@ func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 		if rule.Chain > 0 {
 			f.Queue = s.Queue(w, rule)
 		}
-		var ed *editor
-		ed, f.DryRunResult = s.edit(w, &q.Update, q.Stamp, nil)
+		ed := new(editor)
+		f.DryRunResult = ed.edit(s, w, &q.Update, q.Stamp, nil)
 		after, _ := descend(w, ed.root, q.Path, nil)
 		f.DryRunHash = after.Hash()
 		f.Writes = ed.wrote

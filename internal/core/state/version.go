@@ -54,6 +54,6 @@ func (p *Policy) Preview(a *format.Amendment) (*Policy, error) {
 // position returns that of an amendment which is applied next. It covers the whole
 // history, since one true header can follow false ones.
 func (e *EpochBuilder) position() format.Position {
-	list := format.NewMerkleList(append([]format.Hash{e.history().Root}, e.leaves...))
+	list := format.NewMerkleList(append([]format.Hash{e.history().Root}, e.hashPlaced()...))
 	return format.Position{Epoch: e.header.Number, After: list.Root()}
 }

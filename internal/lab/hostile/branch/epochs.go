@@ -64,6 +64,7 @@ func (h *History) Add(d Draft) *Epoch {
 		apply.Release(&d.Releases[i]) // that of a revoked device is left out
 	}
 	ending := state.Ending{Tickets: d.Tickets}
+	apply.Advanced()
 	e.pins = h.settlePins(&ending, apply.Tally)
 	for _, owner := range d.Owners {
 		if !owner.IsJob() {
@@ -169,12 +170,13 @@ func (h *History) Forced(counted ...format.Counted) state.State {
 	apply := h.Tip().State.Begin(&w, &h.Tip().Header, h.Head)
 	for _, n := range counted {
 		s := n.Structure
-		s.Counter, s.Prev, s.Settled = apply.Vector.At(s.Device.Slot())+1, apply.Device(&w, s.Device).Last, math.MaxUint32
+		s.Counter, s.Prev, s.Settled = apply.Counter(&w, s.Device)+1, apply.Device(&w, s.Device).Last, math.MaxUint32
 		if s.Op == format.OpAmend {
 			s.Op = format.OpSeal
 		}
 		apply.Apply(&s, n.Structure.Hash(), false)
 	}
+	apply.End(state.Ending{})
 	return apply.State
 }
 

@@ -41,18 +41,19 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 		return nil
 	}
 	var (
-		made  []*epoch.Epoch
-		form  = formAfter(&wr.history.Tip().Header, items)
-		b     = wr.begin(wr.history.Tip(), nil, form)
-		began = time.Now()
-		used  usage
+		made       []*epoch.Epoch
+		form       = formAfter(&wr.history.Tip().Header, items)
+		b          = wr.begin(wr.history.Tip(), nil, form)
+		began      = time.Now()
+		used       usage
+		structures int // that are left
 	)
 	limits, ages := wr.history.LimitsAndAges()
 	beginNext := func() {
 		made = append(made, b.end(nil, 0))
 		b = wr.begin(made[len(made)-1], made, form)
+		b.makeRoom(structures)
 	}
-	structures := 0
 	for i := range items {
 		structures += len(items[i].Entries)
 	}
@@ -76,6 +77,7 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 			}
 			cost := b.add(entry, entry.Void || limits.Voids(entry, b.apply.Policy) || entry.LacksGrants(b.apply.Policy))
 			used.add(b.apply.Policy, entry.Structure.Principal(), cost)
+			structures--
 		}
 		for j := range items[i].Releases {
 			if b.cost > epochCost {
@@ -143,12 +145,13 @@ func (wr *Writer) begin(before *epoch.Epoch, unpublished []*epoch.Epoch, form he
 	return b
 }
 
-// makeRoom is for an entry with so many structures.
+// makeRoom is for at most so many structures.
 func (b *epochBuilder) makeRoom(structures int) {
 	count := min(structures, epochWeight)
 	b.Counted = slices.Grow(b.Counted, count)
 	b.Costs = slices.Grow(b.Costs, count)
 	b.Bytes = slices.Grow(b.Bytes, count)
+	b.apply.Expect(count)
 }
 
 // fullFor reports whether a structure must begin another epoch.
@@ -200,11 +203,17 @@ func (b *epochBuilder) keepGrants(grants []format.Grant) {
 func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
 	finishCommit := func() {}
 	e, tree, version := b.Epoch, b.writer.tree, b.before.Version
-	awaitEnding := b.prepareEnding(items, horizon)
+	var ending state.Ending
+	var waits []func()
+	for _, chore := range b.prepareEnding(items, horizon, &ending) {
+		waits = append(waits, b.inLane(chore))
+	}
 	if len(e.Counted) > 0 && !tree.Halted() {
 		version, finishCommit = tree.Tries.Commit(&b.walk, [2]*merkle.Node{b.apply.Files, b.apply.Registry}, lanesFor(e.Weight))
 	}
-	ending := awaitEnding()
+	for _, wait := range waits {
+		wait()
+	}
 	if b.form != beforePins {
 		e.Header, e.List = b.apply.End(ending)
 	} else {

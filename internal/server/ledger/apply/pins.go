@@ -59,13 +59,13 @@ func (o *pinOwners) addOwners(size uint64, more int) {
 	*o.counts[size] += more
 }
 
-// advance takes the table through the epoch after before, which has tickets of some devices.
+// advance takes the table through the epoch after before, which raises the seen sizes of some devices and has tickets of some.
 // It says whether that epoch lists the head before it, and which heads it drops.
-func (o *pinOwners) advance(before *epoch.Epoch, epoch *state.EpochBuilder, ticketed []format.DeviceID) (adds bool, drops []uint64) {
+func (o *pinOwners) advance(before *epoch.Epoch, advanced []format.DeviceID, seen format.Seen, ticketed []format.DeviceID) (adds bool, drops []uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, device := range epoch.Advanced {
-		drops = o.pass(device, epoch.Tally.Seen.At(device), drops)
+	for _, device := range advanced {
+		drops = o.pass(device, seen.At(device), drops)
 	}
 	drops = slices.DeleteFunc(drops, func(size uint64) bool {
 		_, isListed := before.State.Tally.Pins.Root(size)
@@ -117,35 +117,30 @@ func (wr *Writer) PinsOf(device format.DeviceID) []uint64 {
 
 // release applies one, unless it says nothing new or has no place.
 func (b *epochBuilder) release(r *format.Release) {
-	if r.View.Size > b.apply.Tally.Seen.At(r.Device) && b.apply.Release(r) == nil {
+	if r.View.Size > b.apply.Seen(r.Device) && b.apply.Release(r) == nil {
 		b.cost += releaseCost
 	}
 }
 
-// prepareEnding begins that part of an epoch's end which does not touch the tree, and returns what waits for it.
-func (b *epochBuilder) prepareEnding(items []epoch.Item, horizon uint64) func() state.Ending {
-	var ending state.Ending
-	awaitPins := b.inLane(func() {
+// prepareEnding returns the parts of an epoch's end that do not touch the tree. They can be done side by side, and set ending.
+func (b *epochBuilder) prepareEnding(items []epoch.Item, horizon uint64, ending *state.Ending) (chores []func()) {
+	advanced := sync.OnceValue(b.apply.Advanced)
+	seeToPins := func() {
 		b.takeTickets(items)
 		ending.Tickets = b.Tickets.Root()
 		if b.form == beforeLists {
 			ending.Base = b.oldBase(items, horizon)
 		}
 		if b.form != beforePins {
-			ending.Adds, ending.Drops = b.writer.owners.advance(b.before, b.apply, b.Pinned)
+			devices := advanced()
+			ending.Adds, ending.Drops = b.writer.owners.advance(b.before, devices, b.apply.Tally.Seen, b.Pinned)
 		}
-	})
-	awaitHashes := b.inLane(func() {
-		if b.form != beforePins {
-			b.apply.Vector.Hash() // the pages keep their hashes
-			b.apply.Tally.Seen.Hash()
-		}
-	})
-	return func() state.Ending {
-		awaitHashes()
-		awaitPins()
-		return ending
 	}
+	hashSeen := func() {
+		advanced()
+		b.apply.Tally.Seen.Hash() // the pages keep their hashes
+	}
+	return append([]func(){hashSeen, seeToPins}, b.apply.Chores()...)
 }
 
 // takeTickets notes what the items say of their tickets.

@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
@@ -312,7 +313,7 @@ func (d *changedDir) applyTo(below layers.Scan, visit func(layers.Item) error) (
 func (s *stateFetcher) descend(d *dirRef, subdirs, before []layers.Item) {
 	s.held[d.id] = true
 	for _, i := range subdirs {
-		child := dirRef{id: layers.IdOf(i.Record[layers.DirValueAt:]), hash: format.Hash(i.Record[1:]), root: d.root, path: append(slices.Clip(d.path), i.Tag)}
+		child := dirRef{id: state.EntryID(i.Record[layers.DirValueAt:]), hash: format.Hash(i.Record[1:]), root: d.root, path: append(slices.Clip(d.path), i.Tag)}
 		if at, found := slices.BinarySearchFunc(before, i, layers.Item.Compare); found {
 			child.isHeld = !bytes.HasPrefix(before[at].Record, i.Record[:layers.DirValueAt])
 		}

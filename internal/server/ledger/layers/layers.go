@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/triestore"
 )
 
@@ -29,12 +30,6 @@ const (
 
 // The places of the two tries in a version.
 const FilesRoot, RegistryRoot = 0, 1
-
-// IdOf returns the ID in an entry, which is its second field.
-func IdOf(value []byte) format.Stamp {
-	id, _ := binary.Uvarint(value[min(len(value), 1):]) // if it is damaged, the directory's hash will tell
-	return format.Stamp(id)
-}
 
 // A record is one of these bytes and what follows it. An empty record removes its tag.
 const (
@@ -59,7 +54,7 @@ func ParseRecord(room *merkle.Arena, tag format.Tag, record []byte, from merkle.
 		return room.Leaf(tag, record[1:])
 	}
 	value := record[DirValueAt:]
-	return merkle.Dir(tag, value, merkle.Stub(format.Hash(record[1:]), from, uint64(IdOf(value))))
+	return merkle.Dir(tag, value, merkle.Stub(format.Hash(record[1:]), from, uint64(state.EntryID(value))))
 }
 
 // Item is a tag and a record. A page holds several, each record after its length.

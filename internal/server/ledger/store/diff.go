@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
 	"forkguard.dev/forkguard/internal/server/triestore"
 )
@@ -37,7 +38,7 @@ func (d *diff) compare(dir format.Stamp, tries [2]triestore.Trie) {
 				c.Tag, c.Records[side] = leaf.Tag, d.record(leaf)
 			}
 			if leaf.Children != (triestore.Trie{}) {
-				id := layers.IdOf(leaf.Value)
+				id := state.EntryID(leaf.Value)
 				pair := d.dirs[id]
 				pair[side] = leaf.Children
 				d.dirs[id] = pair

@@ -252,10 +252,10 @@ func (ld *loader) subdir(leaf *merkle.Node, parent triestore.Trie) (*merkle.Node
 	if err != nil {
 		return nil, err
 	}
-	if layers.IdOf(old.Value) != layers.IdOf(value) {
+	if state.EntryID(old.Value) != state.EntryID(value) {
 		old = triestore.Leaf{}
 	}
-	children, err := ld.dir(layers.IdOf(value), leaf.Children().Hash(), old.Children)
+	children, err := ld.dir(state.EntryID(value), leaf.Children().Hash(), old.Children)
 	return merkle.Dir(leaf.Tag(), value, children), err
 }
 

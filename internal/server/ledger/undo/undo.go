@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
@@ -187,7 +188,7 @@ func (d *epochDiffer[T]) compareDir(dir format.Stamp, tries [2]T) {
 				c.Records[side] = d.scratch[len(d.scratch)-len(leaf.record):]
 			}
 			if leaf.children != empty {
-				id := layers.IdOf(leaf.record[layers.DirValueAt:])
+				id := state.EntryID(leaf.record[layers.DirValueAt:])
 				below := d.dirs[id]
 				below[side] = leaf.children
 				d.dirs[id] = below
