@@ -1,6 +1,7 @@
 package merkle
 
 import (
+	"cmp"
 	"sync"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -10,6 +11,8 @@ import (
 // them all at once, and so leaves no garbage. Any other, nil too, uses the heap.
 type Arena struct {
 	borrowed bool
+	owner    *Arena   // of its nodes, if it is a helper
+	helpers  []*Arena // for other goroutines
 	blocks   []*[blockNodes]Node
 	used     int
 	copies   map[*Node]*Node // of the roots that a walk was given
@@ -18,7 +21,7 @@ type Arena struct {
 	values   []byte // of its new leaves
 }
 
-const blockNodes, keptBlocks, keptValues = 256, 128, 256 << 10
+const blockNodes, keptBlocks, keptValues = 256, 256, 256 << 10
 
 var rooms = sync.Pool{New: func() any { return &Arena{borrowed: true} }}
 
@@ -30,16 +33,30 @@ func (r *Arena) Release() {
 	for _, l := range r.held {
 		l.End()
 	}
-	if len(r.blocks) > keptBlocks {
+	blocks := len(r.blocks)
+	for _, helper := range r.helpers {
+		for _, l := range helper.held {
+			l.End()
+		}
+		blocks += len(helper.blocks)
+	}
+	if blocks > keptBlocks {
 		return
 	}
+	r.empty()
+	for _, helper := range r.helpers {
+		helper.empty()
+	}
+	rooms.Put(r)
+}
+
+func (r *Arena) empty() {
 	for i := 0; i < r.used; i += blockNodes {
 		clear(r.blocks[i/blockNodes][:min(r.used-i, blockNodes)])
 	}
 	clear(r.copies)
 	clear(r.held)
 	r.used, r.held, r.steps, r.values = 0, r.held[:0], r.steps[:0], r.values[:0]
-	rooms.Put(r)
 }
 
 func (r *Arena) new() *Node {
@@ -50,7 +67,7 @@ func (r *Arena) new() *Node {
 		r.blocks = append(r.blocks, new([blockNodes]Node))
 	}
 	n := &r.blocks[uint(r.used)/blockNodes][uint(r.used)%blockNodes]
-	r.used, n.room = r.used+1, r
+	r.used, n.room = r.used+1, cmp.Or(r.owner, r)
 	return n
 }
 
@@ -78,6 +95,9 @@ func (r *Arena) dir(tag format.Tag, value []byte, children *Node) *Node {
 	n, valueHash := r.new(), format.Sum(format.DomainTrieValue, value) // every proof of a path below needs that
 	n.kind, n.tag, n.data = kindLeaf|flagDir, tag, value
 	n.child = [2]*Node{children, r.Stub(&valueHash, nil, 0)}
+	if children != nil {
+		n.edits = children.edits
+	}
 	return n
 }
 

@@ -19,14 +19,56 @@ type Source interface {
 // any other node it is 0.
 func (n *Node) Ref() uint64 { return n.ref }
 
-// TakeRef returns Ref, and makes it 0.
-func (n *Node) TakeRef() (ref uint64) {
-	ref, n.ref = n.ref, 0
-	return ref
+// A fate is what a commit has done with a node.
+type fate uint8
+
+const (
+	stored    fate = 1 + iota // it is part of the new version, with all below it
+	sidesKept                 // see KeepsSides
+)
+
+// SetStored notes that n is part of a new version, and where that has it.
+func (n *Node) SetStored(ref uint64) { n.ref, n.fate = ref, stored }
+
+// IsStored reports whether SetStored has been called.
+func (n *Node) IsStored() bool { return n.fate == stored }
+
+// Edits returns about how many a new node has had below it, up to 255.
+func (n *Node) Edits() int { return int(n.edits) }
+
+func (n *Node) editsAfter() uint8 { return max(n.edits, n.edits+1) }
+
+// Rooms returns one for each of so many goroutines that work on a recording walk's nodes, while the walk itself rests.
+func (w *Walk) Rooms(count int) []*Arena {
+	r := w.arena
+	for len(r.helpers) < count {
+		r.helpers = append(r.helpers, &Arena{borrowed: true, owner: r})
+	}
+	return r.helpers[:count]
 }
 
-// SetRef makes a new node stand for the place where it has been stored.
-func (n *Node) SetRef(ref uint64) { n.ref = ref }
+// Edited visits, in order, each tag whose leaf a recording walk may have replaced, with nil for the side that lacks it.
+// It is given the walk's own copy of a trie, and what was stored of the edits. It opens nothing, and reports false if it would have to.
+func Edited(before, after *Node, visit func(before, after *Node)) bool {
+	return edited(before, after, 0, visit)
+}
+
+func edited(a, b *Node, depth int, visit func(before, after *Node)) bool {
+	isShut := func(n *Node) bool { return n != nil && (n.kind == kindStub || n.kind == kindEditedRun) }
+	switch {
+	case a == b:
+		return true
+	case b != nil && b.kind == kindEditedRun && b.child[1] == a && a.kind == kindStub:
+		return edited(a.child[0], b.child[0], int(b.run.to), visit)
+	case isShut(a), isShut(b):
+		return false
+	case a == nil && b.IsLeaf(), b == nil && a.IsLeaf(), a.IsLeaf() && b.IsLeaf() && a.tag == b.tag:
+		visit(a, b)
+		return true
+	}
+	left, right := a.halves(depth), b.halves(depth)
+	return edited(left[0], right[0], depth+1, visit) && edited(left[1], right[1], depth+1, visit)
+}
 
 // IsStub reports whether n is a stub that has not been opened.
 func (n *Node) IsStub() bool { return n.kind == kindStub }

@@ -36,11 +36,12 @@ type Node struct {
 	kind   kind
 	hashed bool
 
-	seen       bool // by the walk that has the room. No other walk may change the node
-	whole      bool // and the value was read
-	run        run
-	keepsSides bool
-	room       *Arena
+	seen  bool // by the walk that has the room. No other walk may change the node
+	whole bool // and the value was read, or the run was followed
+	run   run
+	fate  fate
+	edits uint8 // how many have passed through a new node, up to 255
+	room  *Arena
 
 	from Source // what can open a stub,
 	ref  uint64 // and where it looks

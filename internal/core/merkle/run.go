@@ -25,7 +25,7 @@ const StepBytes = len(format.Hash{}) + 16
 // is where that led, and its data are the steps. An edited run is the same with another child[0], and has that stub as child[1].
 type run struct{ from, to uint8 }
 
-// runTo returns w's own copy of n, and whether that has a run towards a tag.
+// runTo returns w's own copy of n, and whether that has a run towards a tag, which then counts as followed.
 func (w *Walk) runTo(n *Node, depth int, tag *format.Tag) (*Node, bool) {
 	if !w.recording || n == nil || n.kind != kindStub && n.kind != kindEditedRun {
 		return n, false
@@ -33,22 +33,40 @@ func (w *Walk) runTo(n *Node, depth int, tag *format.Tag) (*Node, bool) {
 	if n.room != w.arena {
 		n = w.arena.copyOf(n)
 	}
-	if runner, ok := n.from.(Runner); ok && n.kind == kindStub && n.run.to == 0 {
-		end, steps := runner.Run(w.arena, n, depth, *tag, w.arena.steps)
-		passed := steps[len(w.arena.steps):]
-		w.arena.steps = steps
-		if count := len(passed) / StepBytes; count > 0 {
-			n.run, n.tag, n.child[0], n.data = run{uint8(depth), uint8(depth + count)}, *tag, end, passed
-			w.recorded += count * branchCost
-		}
+	if !n.runTo(w.arena, depth, tag) {
+		return n, false
 	}
-	return n, n.run.to > 0 && n.tag == *tag
+	if !n.whole {
+		n.whole = true
+		w.recorded += int(n.run.to-n.run.from) * branchCost
+	}
+	return n, true
 }
 
+// runTo gives a stub a run, unless it has one, and reports whether that leads towards a tag.
+func (n *Node) runTo(r *Arena, depth int, tag *format.Tag) bool {
+	if n.run.to > 0 {
+		return n.tag == *tag
+	}
+	if runner, ok := n.from.(Runner); ok && n.kind == kindStub {
+		end, steps := runner.Run(r, n, depth, *tag, r.steps)
+		passed := steps[len(r.steps):]
+		r.steps = steps
+		if count := len(passed) / StepBytes; count > 0 {
+			n.run, n.tag, n.child[0], n.data = run{uint8(depth), uint8(depth + count)}, *tag, end, passed
+		}
+	}
+	return n.run.to > 0
+}
+
+// isFollowed is false of a run that has only been made ahead of its walk.
+func (n *Node) isFollowed() bool { return n.run.to > 0 && n.whole }
+
 // withEnd returns a run with another trie at its end.
-func (n *Node) withEnd(end *Node) *Node {
-	edited := n.room.new()
+func (n *Node) withEnd(r *Arena, end *Node) *Node {
+	edited := r.new()
 	edited.kind, edited.run, edited.tag, edited.data = kindEditedRun, n.run, n.tag, n.data
+	edited.whole, edited.edits = true, n.editsAfter()
 	edited.child = [2]*Node{end, n}
 	if n.kind == kindEditedRun {
 		edited.child[1] = n.child[1]
@@ -57,16 +75,17 @@ func (n *Node) withEnd(end *Node) *Node {
 }
 
 // openStub hands what is left of the stub's run, if it has one, to a child.
-func (n *Node) openStub(depth int) error {
+func (n *Node) openStub(r *Arena, depth int) error {
 	rest, end := run{n.run.from + 1, n.run.to}, n.child[0]
-	if err := n.from.Open(n.room, n, depth); err != nil || rest.to == 0 {
+	if err := n.from.Open(r, n, depth); err != nil || rest.to == 0 {
 		return err
 	}
 	next := &n.child[bit(&n.tag, depth)]
-	if n.run = (run{}); rest.from == rest.to {
+	if n.run, n.seen = (run{}), n.whole; rest.from == rest.to {
 		*next = end
 	} else {
 		(*next).run, (*next).tag, (*next).child[0], (*next).data = rest, n.tag, end, n.data[StepBytes:]
+		(*next).whole = n.whole
 	}
 	return nil
 }
@@ -77,15 +96,16 @@ func (w *Walk) openEditedRun(n *Node, depth int) *Node {
 		return nil
 	}
 	n = w.arena.adopt(n)
-	n.unfold(old)
+	n.unfold(w.arena, old)
 	return n
 }
 
 // unfold turns an edited run into its first branch, given the branch that it had before.
-func (n *Node) unfold(old *Node) {
+func (n *Node) unfold(r *Arena, old *Node) {
 	side, rest, next := bit(&n.tag, int(n.run.from)), run{n.run.from + 1, n.run.to}, n.child[0]
 	if rest.from < rest.to {
-		next = n.withEnd(next)
+		next = n.withEnd(r, next)
+		next.edits = n.edits
 		next.run, next.data, next.child[1] = rest, n.data[StepBytes:], old.child[side]
 	}
 	n.kind, n.run, n.child, n.seen = kindBranch, run{}, old.child, true
@@ -120,21 +140,18 @@ func (n *Node) Run() (steps []byte, end *Node) {
 }
 
 // IsEditedRun reports whether n is some old branches, which have no nodes, with a new trie below them.
-// It first makes a branch of one whose old branches have been opened since.
-func (n *Node) IsEditedRun() bool {
+// It first makes a branch, in one of its walk's Rooms, of one whose old branches have been opened since.
+func (n *Node) IsEditedRun(r *Arena) bool {
 	if n.kind == kindEditedRun && !n.child[1].IsStub() {
-		n.unfold(n.child[1])
+		n.unfold(r, n.child[1])
 	}
 	return n.kind == kindEditedRun
 }
 
-// Unedited returns the stub that an edited run was made of.
-func (n *Node) Unedited() *Node { return n.child[1] }
-
 // Climb hashes an edited run from its end up. It calls visit with each step, the side that the run takes there,
 // and the hash of that side. It is for storing the run: the old stub then reports KeepsSides.
 func (n *Node) Climb(visit func(step []byte, side int, below *format.Hash)) {
-	n.child[1].keepsSides = true
+	n.child[1].fate = sidesKept
 	n.climb(visit)
 }
 
@@ -153,4 +170,4 @@ func (n *Node) climb(visit func(step []byte, side int, below *format.Hash)) {
 }
 
 // KeepsSides reports whether all that a stub's run has passed by is part of a trie that was stored.
-func (n *Node) KeepsSides() bool { return n.keepsSides }
+func (n *Node) KeepsSides() bool { return n.fate == sidesKept }

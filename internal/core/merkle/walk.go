@@ -68,11 +68,11 @@ func (w *Walk) openAnew(n *Node, depth int) *Node {
 		}
 		n = w.arena.copyOf(n)
 	}
-	if n.run.to == 0 { // runTo has counted a run's branches
+	if !n.isFollowed() { // runTo has counted a run's branches
 		w.recorded += branchCost
 	}
 	if n.kind == kindStub {
-		if err := n.openStub(depth); err != nil {
+		if err := n.openStub(n.room, depth); err != nil {
 			w.err = cmp.Or(w.err, err)
 			return nil
 		}
@@ -133,7 +133,7 @@ func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 		var runs bool
 		if n, runs = w.runTo(n, depth, tag); runs {
 			w.cost += (int(n.run.to) - depth) * branchCost
-			return n.withEnd(w.set(n.child[0], int(n.run.to), tag, leaf))
+			return n.withEnd(w.arena, w.set(n.child[0], int(n.run.to), tag, leaf))
 		}
 	}
 	w.cost += branchCost
@@ -163,9 +163,10 @@ func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 			}
 		}
 	}
-	n = w.arena.branch(child[0], child[1])
-	n.seen = w.recording // what is below it has been adopted, or is new
-	return n
+	edited := w.arena.branch(child[0], child[1])
+	edited.seen = w.recording // what is below it has been adopted, or is new
+	edited.edits = n.editsAfter()
+	return edited
 }
 
 // Buffer returns an empty slice with room for so many bytes, which lasts as long as w's tries.
@@ -192,6 +193,7 @@ func (w *Walk) made(leaf *Node) *Node {
 func (w *Walk) WithChildren(dir, children *Node) *Node {
 	n := w.arena.new()
 	n.kind, n.tag, n.data, n.child[0], n.child[1] = dir.kind, dir.tag, dir.data, children, dir.child[1]
+	n.edits = dir.editsAfter()
 	return n
 }
 

@@ -36,7 +36,7 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // AppendWitness appends what Witness returns to b.
 func (w *Walk) AppendWitness(b []byte, n *Node) []byte {
-	if n = w.Opened(n); n == nil {
+	if n = w.Opened(n); n == nil || !n.seen && !n.isFollowed() {
 		return b
 	}
 	return n.appendSeen(b)
@@ -44,7 +44,7 @@ func (w *Walk) AppendWitness(b []byte, n *Node) []byte {
 
 func (n *Node) appendSeen(b []byte) []byte {
 	switch {
-	case n != nil && n.run.to > 0:
+	case n != nil && n.isFollowed():
 		return n.appendRun(b)
 	case n == nil || !n.seen:
 		return appendShut(b, n.sum())

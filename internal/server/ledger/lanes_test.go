@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +19,9 @@ import (
 	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/layers"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
+	"forkguard.dev/forkguard/internal/server/ledger/undo"
 )
 
 // A specification applies epochs on one goroutine, to tries of plain nodes, and as a voucher too.
@@ -30,6 +33,43 @@ type specification struct {
 	voucher verify.Replayer
 	replays []proof.Epoch // that it has yet to replay
 	results map[format.Status]int
+	logged  *epoch.Epoch   // the last that compareLogs has seen
+	epochs  []*epoch.Epoch // since then
+}
+
+// compareLogs holds the undo log that comes of the walks' edits against that of plain tries. It leaves the edits to the checkpoint.
+func (s *specification) compareLogs() {
+	plain, before := undo.NewViewDiffer(), s.logged
+	var copies []*epoch.Epoch
+	for _, e := range s.epochs {
+		plain.AddViews(e, before.View(), e.View())
+		if e.TakeEdits != nil {
+			edits := e.TakeEdits()
+			e.TakeEdits = func() *layers.Edits { return edits }
+		}
+		bare := *e
+		bare.TakeEdits, before = nil, e
+		copies = append(copies, &bare)
+	}
+	want := describeLog(plain.Log)
+	for name, epochs := range map[string][]*epoch.Epoch{"edits": s.epochs, "records": copies} {
+		if got := describeLog(fx.Must(undo.OfVersions(s.logged, epochs))); !slices.Equal(got, want) || plain.Failure != nil {
+			s.t.Fatalf("the log from the %s has %d changes, and differs from the plain one with %d (%v)", name, len(got), len(want), plain.Failure)
+		}
+	}
+	s.logged, s.epochs = before, nil
+}
+
+func describeLog(u *undo.Log) (lines []string) {
+	for dir, changes := range u.Dirs() {
+		if dir.Emptied != 0 {
+			lines = append(lines, fmt.Sprint(dir.ID, dir.Emptied))
+		}
+		for _, c := range changes {
+			lines = append(lines, fmt.Sprint(dir.ID, c.Epoch, string(c.Edit)))
+		}
+	}
+	return lines
 }
 
 // apply has the ledger apply an entry, and holds each epoch against its own. The costs decide where epochs end.
@@ -54,6 +94,7 @@ func (s *specification) apply(items []epoch.Item) {
 			s.t.Fatalf("the header is\n%+v, and not\n%+v", e.Header, s.header)
 		}
 		s.state = b.State
+		s.epochs = append(s.epochs, e)
 		s.replays = append(s.replays, *fx.Must(s.ledger.Past.Replay(e.Header.Number)))
 	}
 	if unplaced != 0 {
@@ -97,6 +138,7 @@ func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
 			defer func() { l.Close() }()
 			genesis := state.Genesis(team.Policy)
 			s := &specification{t: t, ledger: l, state: state.State{Policy: team.Policy}, header: genesis, results: map[format.Status]int{}}
+			s.logged = l.History.Tip()
 			s.voucher = verify.Replayer{Header: genesis, Policy: team.Policy, Async: inBackground}
 
 			dirs := []string{"hot", "a", "a/a", "a/b", "a/b/a", "a/b/a/a", "b", "b/a"}
@@ -114,6 +156,7 @@ func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
 				s.apply(m.entry(1+r.IntN(1<<r.IntN(10)), r.IntN(100), 1+r.IntN(4)))
 				if r.IntN(8) == 0 || i == entries-1 {
 					s.vouch()
+					s.compareLogs()
 					fx.Must(0, l.Saver.Checkpoint(nothing))
 				}
 			}

@@ -11,9 +11,6 @@ type Differ struct {
 	versions [2]*Version
 	readers  [2]reader
 	leaves   [2][]Leaf
-
-	shortcuts map[[2]ref]*[2]Trie
-	touched   byte // means nothing: it keeps the compiler from dropping reads
 }
 
 // NewDiffer leases a version and a later one.
@@ -22,9 +19,7 @@ func NewDiffer(before, after *Version) (*Differ, error) {
 		return nil, ErrGone
 	}
 	readers := [2]reader{{storage: &before.storage}, {storage: &after.storage}}
-	d := &Differ{versions: [2]*Version{before, after}, readers: readers} // they close in order
-	d.takeShortcuts()
-	return d, nil
+	return &Differ{versions: [2]*Version{before, after}, readers: readers}, nil // they close in order
 }
 
 // End ends the lease.
@@ -48,10 +43,6 @@ func (d *Differ) diff(a, b *Trie, visit func(before, after *Leaf)) {
 	switch {
 	case a.hash == b.hash:
 	case a.isBranchOrEmpty() && b.isBranchOrEmpty():
-		if to := d.shortcuts[[2]ref{a.ref, b.ref}]; to != nil {
-			d.diff(&to[0], &to[1], visit)
-			return
-		}
 		before, after := d.readers[0].below(a), d.readers[1].below(b)
 		for side := range 2 {
 			d.diff(&before[side], &after[side], visit)
@@ -82,4 +73,15 @@ func merge(a, b []Leaf, visit func(before, after *Leaf)) {
 			a, b = a[1:], b[1:]
 		}
 	}
+}
+
+// EachLeaf visits, in order, the leaves of one of v's tries. visit must not keep them.
+func (v *Version) EachLeaf(t Trie, visit func(*Leaf)) error {
+	d, err := NewDiffer(v, v)
+	if err != nil {
+		return err
+	}
+	defer d.End()
+	d.Diff([2]Trie{1: t}, func(_, leaf *Leaf) { visit(leaf) })
+	return d.Err()
 }

@@ -99,8 +99,7 @@ func (fl *Flush) Write(note []byte, pace Pace) error {
 		if unpacedBytes == 0 && !f.pages.hasDiskSpace() {
 			return syscall.ENOSPC
 		}
-		f.pages.edited.forget(id)
-		f.pages.cache.Set(id, page)
+		f.pages.cache.set(id, page)
 		unpacedBytes += blocksFor(len(page)) * blockBytes
 		if unpacedBytes < paceBytes {
 			return nil
@@ -133,7 +132,7 @@ func (fl *Flush) Write(note []byte, pace Pace) error {
 	f.setImage(next)
 	fl.forward(forwarding)
 	for _, id := range dropped {
-		f.pages.cache.Invalidate(id)
+		f.pages.cache.drop(id)
 	}
 	return nil
 }

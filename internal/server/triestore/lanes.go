@@ -1,21 +1,21 @@
 package triestore
 
 import (
-	"sync"
-	"sync/atomic"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // A lane hashes and stores new tries. Several can do so at once, if their tries have no part in common.
 // What is stored, and so every hash, is the same however many there are.
 type lane struct {
-	store     *Store
+	store  *Store
 	chunks               // as of its last visit to the arena
-	row       row        // that it has to itself
-	used      int        // bytes of that which the arena has yet to count
-	pack      []byte     // under construction
-	shortcuts []shortcut // of the commit under way
+	row    row           // that it has to itself
+	used   int           // bytes of that which the arena has yet to count
+	pack   []byte        // under construction
+	room   *merkle.Arena // for the nodes of the commit under way
 
 	_ [64]byte // so that no two share a line of the cache
 }
@@ -59,20 +59,6 @@ func (ln *lane) allocateBranch() ref {
 	return f.ref(kindBranch, branchBytes) | ref(ln.row.take())
 }
 
-// gatherShortcuts returns those of a commit.
-func (f *Store) gatherShortcuts() *[]shortcut {
-	count := 0
-	for i := range f.lanes {
-		count += len(f.lanes[i].shortcuts)
-	}
-	all := make([]shortcut, 0, count)
-	for i := range f.lanes {
-		all = append(all, f.lanes[i].shortcuts...)
-		f.lanes[i].shortcuts = f.lanes[i].shortcuts[:0]
-	}
-	return &all
-}
-
 // store writes what is new in a trie, in one lane.
 func (f *Store) store(n *merkle.Node) ref {
 	lanes := f.beginLanes(1)
@@ -80,64 +66,47 @@ func (f *Store) store(n *merkle.Node) ref {
 	return lanes[0].keep(n)
 }
 
-// partNodes is the most new branches and leaves that a lane takes at a time. It is what one or two updates make.
-const partNodes = 64
+// partsPerLane is enough to even out their work, and leaves little above the parts.
+const partsPerLane = 3
 
-// storeParts stores all but the tops of some tries, in several lanes. The caller's goroutine is one
-// of them, and takes whatever the others do not get to. So it never waits for one to be scheduled.
-func (f *Store) storeParts(tries []*merkle.Node, count int) {
+// storeParts stores all but the tops of some tries, and does some chores, in one lane for each room.
+func (f *Store) storeParts(tries []*merkle.Node, rooms []*merkle.Arena, chores []func()) {
+	lanes := f.beginLanes(len(rooms))
+	defer f.endLanes(lanes)
+	for i := range lanes {
+		lanes[i].room = rooms[i]
+	}
 	var parts []*merkle.Node
 	for _, n := range tries {
-		if f.findParts(n, &parts) <= partNodes {
-			f.addPart(n, &parts)
+		if n != nil && len(lanes) > 1 {
+			parts = lanes[0].appendParts(parts, n, max(n.Edits()/(partsPerLane*len(lanes)), 2))
 		}
 	}
-	lanes := f.beginLanes(count)
-	defer f.endLanes(lanes)
-	var taken atomic.Int64
-	var unstored sync.WaitGroup
-	unstored.Add(len(parts))
-	work := func(ln *lane) {
-		for i := taken.Add(1) - 1; i < int64(len(parts)); i = taken.Add(1) - 1 {
-			r := ln.keep(parts[i])
-			parts[i].Hash()
-			parts[i].SetRef(uint64(r))
-			unstored.Done()
+	slices.SortFunc(parts, func(a, b *merkle.Node) int { return b.Edits() - a.Edits() })
+	crew.Share(len(lanes), len(chores)+len(parts), func(lane, task int) {
+		if task < len(chores) {
+			chores[task]()
+			return
 		}
-	}
-	for i := 1; i < min(count, len(parts)); i++ {
-		go work(&lanes[i])
-	}
-	work(&lanes[0])
-	unstored.Wait()
+		part := parts[task-len(chores)]
+		lanes[lane].keep(part)
+		part.Hash()
+	})
 }
 
-// findParts returns the number of new nodes in a trie. If that is more than partNodes, it has added the largest
-// subtries with no more than that. It also opens the runs that need it, which a lane must not do.
-func (f *Store) findParts(n *merkle.Node, parts *[]*merkle.Node) int {
-	if n == nil || n.Ref() != 0 {
-		return 0
+// appendParts appends the largest subtries that have had at most so many edits. It leaves out those that
+// are old, or so small that they may become part of a pack.
+func (ln *lane) appendParts(parts []*merkle.Node, n *merkle.Node, edits int) []*merkle.Node {
+	switch {
+	case n == nil || n.Ref() != 0 || ln.count(n, packLeaves) <= packLeaves:
+		return parts
+	case n.Edits() <= edits:
+		return append(parts, n)
 	}
-	var below [2]*merkle.Node
-	if n.IsEditedRun() || n.IsLeaf() {
-		below[0], _ = n.Child()
-	} else {
-		below[0], below[1] = n.Child()
+	hasOneSide := n.IsEditedRun(ln.room) || n.IsLeaf()
+	left, right := n.Child()
+	if parts = ln.appendParts(parts, left, edits); hasOneSide {
+		return parts
 	}
-	sizes := [2]int{f.findParts(below[0], parts), f.findParts(below[1], parts)}
-	steps, _ := n.Run()
-	size := max(len(steps)/merkle.StepBytes, 1) + sizes[0] + sizes[1]
-	for i := 0; i < len(below) && size > partNodes; i++ {
-		if sizes[i] <= partNodes {
-			f.addPart(below[i], parts)
-		}
-	}
-	return size
-}
-
-// addPart leaves out a trie that is old, or so small that it may become part of a pack.
-func (f *Store) addPart(n *merkle.Node, parts *[]*merkle.Node) {
-	if n != nil && n.Ref() == 0 && f.count(n, packLeaves) > packLeaves {
-		*parts = append(*parts, n)
-	}
+	return ln.appendParts(parts, right, edits)
 }

@@ -15,7 +15,7 @@ import (
 // them, it returns the roots and the note of that.
 func (f *Store) Open(c Paging) (roots [2]Trie, note []byte, err error) {
 	f.pages = &pageFile{Paging: c, prefetchers: make(chan struct{}, prefetchers)}
-	f.pages.edited = editedPages{pages: map[pageID]editedPage{}, room: c.Memory / editedShare}
+	f.pages.cache.room = c.Memory / cacheShare
 	m := c.readImage()
 	if m.layout != imageLayout {
 		return roots, nil, c.Remove()
@@ -158,5 +158,5 @@ func (f *Store) Start(roots [2]*merkle.Node) (*Version, error) {
 		}
 		f.image.blocks = union(f.image.blocks, f.spill.written)
 	}
-	return f.publish(roots, 0, 1), nil
+	return f.publish(roots, 0, nil, nil), nil
 }

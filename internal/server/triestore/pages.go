@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/maypok86/otter/v2"
 
 	"forkguard.dev/forkguard/internal/core/format"
 )
@@ -30,13 +30,9 @@ type Paging struct {
 const (
 	// Half of the memory caches pages. The rest is for an arena, another while that is flushed, and old versions.
 	cacheShare, arenaShare = 2, 8
-	// editedShare is the part of the memory, within that half, for editedPages.
-	editedShare = 8
 	// maxArena bounds what a start has to bring up to date, and so the time that it takes.
 	// Scattered changes to pages take about four times as long as a tree that has none.
 	maxArena, maxArenaOverPages = 512 << 20, 128 << 20
-	// cacheOverhead is about what the cache needs to keep one page.
-	cacheOverhead = 128
 	// diskReserve is left to the log and to checkpoints, which cannot wait as a flush can.
 	diskReserve = 64 << 20
 )
@@ -69,10 +65,10 @@ func (c *Paging) Remove() error {
 // A pageFile reads pages through a cache. Readers share no lock, so none waits for another's read.
 type pageFile struct {
 	Paging
-	file   vfs.File // nil until there is a page
-	cache  *otter.Cache[pageID, []byte]
-	edited editedPages
-	reads  atomic.Uint64
+	file      vfs.File // nil until there is a page
+	cache     pageCache
+	reads     atomic.Uint64
+	usualWait atomic.Int64 // for a read: a moving average
 
 	prefetching sync.WaitGroup
 	prefetchers chan struct{} // a place for each
@@ -85,10 +81,6 @@ func (p *pageFile) open() (err error) {
 	if p.file != nil {
 		return nil
 	}
-	p.cache = otter.Must(&otter.Options[pageID, []byte]{
-		MaximumWeight: uint64(max(p.Memory/cacheShare-p.Memory/editedShare, 1)),
-		Weigher:       func(_ pageID, page []byte) uint32 { return uint32(cap(page)) + cacheOverhead },
-	})
 	file, err := p.FS.OpenReadWrite(p.pagesPath(), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 	if err == nil {
 		p.file = file
@@ -98,22 +90,28 @@ func (p *pageFile) open() (err error) {
 
 // get returns the page that a link with a hash leads into. It never changes.
 func (p *pageFile) get(id pageID, h *format.Hash) ([]byte, error) {
-	if page, ok := p.cache.GetIfPresent(id); ok {
+	if page := p.cache.get(id); page != nil {
 		return page, nil
 	}
-	if page := p.edited.get(id); page != nil {
-		return page, nil
-	}
+	began := time.Now()
 	page, err := p.read(id)
+	usual := p.usualWait.Load()
+	p.usualWait.Store(usual + (int64(min(time.Since(began), 8*slowRead))-usual)/16)
 	if err == nil && !isPage(page, id, h) {
 		err = errors.New("it is not what was written")
 	}
 	if err != nil {
 		return nil, p.fail(fmt.Errorf("%w: block %d of %s: %v", ErrUnreadable, id.block(), p.pagesPath(), err))
 	}
-	p.cache.Set(id, page)
+	p.cache.set(id, page)
 	return page, nil
 }
+
+// slowRead is about what it costs to have another goroutine do one.
+const slowRead = 30 * time.Microsecond
+
+// isSlow reports whether reads have lately come from the disk, and not from the kernel's cache.
+func (p *pageFile) isSlow() bool { return p.usualWait.Load() > int64(slowRead) }
 
 var blockBuffers = sync.Pool{New: func() any { return new([blockBytes]byte) }}
 
@@ -164,7 +162,7 @@ func (p *pageFile) close() error {
 	p.prefetching.Wait()
 	p.failing.Do(func() {}) // a reader who comes too late has found no damage
 	err := p.file.Close()
-	p.cache.InvalidateAll()
+	p.cache.dropAll()
 	if p.err() != nil {
 		return errors.Join(err, p.Remove())
 	}

@@ -3,6 +3,7 @@ package triestore
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -121,7 +122,7 @@ func (w *pageWriter) newPiece() *piece {
 }
 
 func (w *pageWriter) makePage(p *piece, h *format.Hash) ref {
-	page := make([]byte, rootPlace+p.bytes)
+	page := slices.Grow([]byte(nil), rootPlace+p.bytes)[:rootPlace+p.bytes] // so that the cache learns what it takes
 	blocks := blocksFor(len(page))
 	first := w.taken.firstGap(w.next, blocks)
 	w.next = first + blocks

@@ -92,7 +92,7 @@ func TestFlushesRunBesideTheWriterAndReaders(t *testing.T) {
 	defer done.Store(true)
 	r := rand.New(rand.NewPCG(1, 1))
 	for seed, flushes := uint64(600), 0; seed < 2000 || flushes < 20; seed++ {
-		p.Warm(Ways{Paths: []format.Path{randomPath(r), randomPath(r), randomPath(r)}, Tags: randomPath(r)})
+		p.Hint([2][]merkle.Way{randomWays(r, 4)})
 		p = p.next(t, f, seed)
 		recent[seed%uint64(len(recent))].Store(new(p))
 		f.Reclaim(p.Version)

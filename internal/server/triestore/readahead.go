@@ -20,7 +20,7 @@ func (a *readAhead) reach(id pageID) {
 	a.reached.add(id.block(), 1)
 	for a.count++; a.asked < min(a.count+readAheadPages, len(a.pages)); a.asked++ {
 		next := a.pages[a.asked]
-		if _, isCached := a.file.cache.GetEntryQuietly(next); !isCached {
+		if a.file.cache.get(next) == nil {
 			a.file.file.Prefetch(int64(next.block())*blockBytes, blockBytes)
 		}
 	}

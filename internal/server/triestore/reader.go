@@ -4,12 +4,21 @@ import (
 	"cmp"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
 )
 
 // A Trie is one that is read straight from its records. The zero value is the empty trie.
 type Trie struct {
 	hash format.Hash
 	ref  ref
+}
+
+// TrieOf returns the trie of a node that is the root of a directory, in the version that a walk has opened or that Commit has made of it.
+func TrieOf(n *merkle.Node) Trie {
+	if n == nil {
+		return Trie{}
+	}
+	return Trie{n.Hash(), ref(n.Ref())}
 }
 
 // Hash returns the trie's.

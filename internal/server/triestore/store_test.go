@@ -30,6 +30,13 @@ func randomPath(r *rand.Rand) (path format.Path) {
 	return path
 }
 
+func randomWays(r *rand.Rand, count int) (ways []merkle.Way) {
+	for range count {
+		ways = append(ways, merkle.WayTo(append(randomPath(r), format.Tag{}))) // or its last tag would become a file's
+	}
+	return ways
+}
+
 func get(w *merkle.Walk, n *merkle.Node, path format.Path) *merkle.Node {
 	leaf := w.Get(n, path[0])
 	if leaf == nil || len(path) == 1 {
@@ -52,7 +59,7 @@ func set(w *merkle.Walk, n *merkle.Node, path format.Path, leaf *merkle.Node) *m
 // edit writes, makes directories, moves and removes whole ones, and changes its mind.
 func edit(w *merkle.Walk, n *merkle.Node, seed uint64) *merkle.Node {
 	r := rand.New(rand.NewPCG(seed, 0))
-	for range r.IntN(8) {
+	for range r.IntN(5) {
 		path, value := randomPath(r), bytes.Repeat([]byte{byte(r.Uint32())}, r.IntN(1<<r.IntN(12)))
 		tag, old := path[len(path)-1], get(w, n, path)
 		switch kind := r.IntN(20); {
@@ -79,15 +86,22 @@ func (p pair) next(t *testing.T, f *Store, seed uint64) pair {
 	w.Record()
 	plain.Record()
 	defer w.Release()
-	root := edit(&w, p.Roots[0], seed)
-	edit(&plain, p.twin, seed)
+	r, root := rand.New(rand.NewPCG(seed, 1)), p.Roots[0]
+	twin := p.twin
+	for round := range uint64(2) { // the second opens what the first has edited
+		p.OpenAhead(&w, [2][]merkle.Way{randomWays(r, r.IntN(1<<r.IntN(7)))}, 1+r.IntN(3))
+		root, twin = edit(&w, root, 2*seed+round), edit(&plain, twin, 2*seed+round)
+	}
+	if w.Cost() != plain.Cost() {
+		t.Fatalf("seed %d: the cost is %d, not %d", seed, w.Cost(), plain.Cost())
+	}
 	if got, want := w.Witness(p.Roots[0]), plain.Witness(p.twin); !bytes.Equal(got, want) || w.Err() != nil {
 		t.Fatalf("seed %d: the witness is\n%x, not\n%x (%v)", seed, got, want, w.Err())
 	}
 	plain.Release()
 	next, finish := f.Commit(&w, [2]*merkle.Node{root, p.Roots[1]}, 1+int(seed%4))
 	finish()
-	p = pair{next, edit(new(merkle.Walk), p.twin, seed)}
+	p = pair{next, edit(new(merkle.Walk), edit(new(merkle.Walk), p.twin, 2*seed), 2*seed+1)}
 	if p.Roots[0].Hash() != p.twin.Hash() {
 		t.Fatalf("seed %d: the hash differs from the twin's", seed)
 	}

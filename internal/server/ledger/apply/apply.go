@@ -23,6 +23,7 @@ type Writer struct {
 	applying  sync.Mutex // held for the whole of an entry, so that a checkpoint finds the owners at its tip
 	owners    pinOwners
 	demand    replayDemand
+	usualCost int       // see noteCost
 	finishing [4]func() // each returns once the walk of one of the last epochs has been released
 }
 
@@ -41,25 +42,22 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 		return nil
 	}
 	var (
-		made       []*epoch.Epoch
-		form       = formAfter(&wr.history.Tip().Header, items)
-		b          = wr.begin(wr.history.Tip(), nil, form)
-		began      = time.Now()
-		used       usage
-		structures int // that are left
+		made   []*epoch.Epoch
+		form   = formAfter(&wr.history.Tip().Header, items)
+		b      = wr.begin(wr.history.Tip(), nil, form)
+		began  = time.Now()
+		used   usage
+		left   = structuresOf(items)
+		opened int // of those
 	)
 	limits, ages := wr.history.LimitsAndAges()
 	beginNext := func() {
 		made = append(made, b.end(nil, 0))
 		b = wr.begin(made[len(made)-1], made, form)
-		b.makeRoom(structures)
+		b.makeRoom(len(left))
+		opened = 0
 	}
-	for i := range items {
-		structures += len(items[i].Entries)
-	}
-	b.makeRoom(structures)
-	ahead := startScouts(b.before.Version, items, structures)
-	defer ahead.running.Wait()
+	b.makeRoom(len(left))
 	for i := range items {
 		ages.Cast(items[i].Age, b.apply.Policy)
 		if limits.Raise(items[i].Limits) {
@@ -67,17 +65,21 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 		}
 		limits.Cool(&items[i], b.apply.Policy)
 		for j := range items[i].Entries {
-			ahead.next()
 			entry := &items[i].Entries[j]
 			if used.exhausted(b.apply.Policy, &entry.Structure) {
+				left, opened = left[1:], max(opened-1, 0)
 				continue
 			}
 			if b.fullFor(&entry.Structure) {
 				beginNext()
 			}
+			if opened == 0 {
+				opened = b.openAhead(left)
+			}
+			left, opened = left[1:], opened-1
 			cost := b.add(entry, entry.Void || limits.Voids(entry, b.apply.Policy) || entry.LacksGrants(b.apply.Policy))
 			used.add(b.apply.Policy, entry.Structure.Principal(), cost)
-			structures--
+			wr.noteCost(&entry.Structure, cost)
 		}
 		for j := range items[i].Releases {
 			if b.cost > epochCost {
@@ -126,8 +128,9 @@ type epochBuilder struct {
 	form   headerForm
 	walk   merkle.Walk
 	apply  *state.EpochBuilder
-	cost   int // of its structures
-	stray  int // about how many bytes the walk has seen for structures that were left out
+	edited [2]*merkle.Node // the roots, once they are stored
+	cost   int             // of its structures
+	stray  int             // about how many bytes the walk has seen for structures that were left out
 }
 
 // begin starts the epoch after before. unpublished are those up to it that the
@@ -199,20 +202,22 @@ func (b *epochBuilder) keepGrants(grants []format.Grant) {
 	}
 }
 
+// work returns about how many plain updates would take as long.
+func (b *epochBuilder) work() int { return max(len(b.Counted), b.cost/(2*epoch.CostPerWeight)) }
+
 // end finishes the epoch. Only the last one of an entry is given its items, and so has tickets.
 func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
-	finishCommit := func() {}
+	var finishCommit func()
 	e, tree, version := b.Epoch, b.writer.tree, b.before.Version
 	var ending state.Ending
-	var waits []func()
-	for _, chore := range b.prepareEnding(items, horizon, &ending) {
-		waits = append(waits, b.inLane(chore))
-	}
+	chores := b.prepareEnding(items, horizon, &ending)
 	if len(e.Counted) > 0 && !tree.Halted() {
-		version, finishCommit = tree.Tries.Commit(&b.walk, [2]*merkle.Node{b.apply.Files, b.apply.Registry}, lanesFor(e.Weight))
-	}
-	for _, wait := range waits {
-		wait()
+		b.edited = [2]*merkle.Node{b.apply.Files, b.apply.Registry}
+		version, finishCommit = tree.Tries.Commit(&b.walk, b.edited, lanesFor(b.work()), chores...)
+	} else {
+		for _, chore := range chores {
+			chore()
+		}
 	}
 	if b.form != beforePins {
 		e.Header, e.List = b.apply.End(ending)
@@ -237,7 +242,7 @@ func (wr *Writer) Prefetch(s *format.Structure) {
 		return
 	}
 	tip := wr.history.Tip()
-	tip.Version.Hint(waysOf(s)...)
+	tip.Version.Hint(waysOf(s))
 	tip.Device(s.Device)
 	if tip.Header.Holders > 0 {
 		tip.BlockingHolds(s)

@@ -5,7 +5,9 @@ import (
 	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/server/ledger/layers"
 	"forkguard.dev/forkguard/internal/server/ledger/tip"
+	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // An epoch's witness falls out of the walk that has applied it. Later it can be had only by applying the epoch again,
@@ -26,43 +28,52 @@ func (d *replayDemand) expectsReplay() bool {
 	return d.credit.Load() > 0 && d.credit.Add(-1) >= replayWorth
 }
 
-// finishWalk releases the walk, and gives the epoch its Replay. The walk of a large epoch is seen to while the next is applied.
+// finishWalk gives the epoch its Replay and its edits, and releases the walk. It leaves that to another
+// goroutine, unless finishCommit is nil because nothing was stored.
 func (b *epochBuilder) finishWalk(finishCommit func()) {
 	e, wr, before := b.Epoch, b.writer, b.before.View()
-	var isKept, isExpected bool
-	if len(e.Counted) > 0 && !wr.tree.Halted() {
-		isTight := b.stray <= tip.MaxStrayBytes
-		isKept, isExpected = wr.history.Witnesses.Wants(e) && isTight, wr.demand.expectsReplay() && isTight
+	replayAgain := func() (*proof.Epoch, error) { return wr.history.ReplayOf(before, e) }
+	if finishCommit == nil {
+		b.walk.Release()
+		if len(e.Counted)+len(e.Pins.Releases) > 0 {
+			e.Replay = sync.OnceValues(replayAgain)
+		}
+		return
 	}
-	var witness proof.Witness
+	isTight := b.stray <= tip.MaxStrayBytes
+	isKept, isExpected := wr.history.Witnesses.Wants(e) && isTight, wr.demand.expectsReplay() && isTight
+	witness := sync.OnceValue(func() (w proof.Witness) {
+		if isKept || isExpected {
+			w = before.Witness(&b.walk)
+		}
+		if isKept {
+			wr.history.Witnesses.Add(e.Header.Number, w)
+		}
+		return w
+	})
+	if e.Replay = wr.replay(replayAgain); isExpected {
+		e.Replay = wr.replay(func() (*proof.Epoch, error) { return wr.history.ReplayWith(witness(), e), nil })
+	}
+	var edits atomic.Pointer[layers.Edits]
+	finish := sync.OnceFunc(func() {
+		witness() // which vouchers wait for
+		finishCommit()
+		edits.Store(layers.EditsOf(&b.walk, before.Version, b.edited))
+		b.walk.Release()
+	})
+	e.TakeEdits = func() *layers.Edits {
+		finish()
+		return edits.Swap(nil)
+	}
 	earlier := &wr.finishing[e.Header.Number%uint64(len(wr.finishing))]
 	if *earlier != nil {
 		(*earlier)()
 	}
-	finish := b.inLane(func() {
-		finishCommit()
-		if isKept || isExpected {
-			witness = before.Witness(&b.walk)
-		}
-		if isKept {
-			wr.history.Witnesses.Add(e.Header.Number, witness)
-		}
-		b.walk.Release()
-	})
-	if *earlier = finish; lanesFor(e.Weight) == 1 {
+	*earlier = finish
+	go func() {
+		crew.GrowStack()
 		finish()
-	}
-	switch {
-	case isExpected:
-		e.Replay = wr.replay(func() (*proof.Epoch, error) {
-			finish()
-			return wr.history.ReplayWith(witness, e), nil
-		})
-	case len(e.Counted) > 0:
-		e.Replay = wr.replay(func() (*proof.Epoch, error) { return wr.history.ReplayOf(before, e) })
-	case len(e.Pins.Releases) > 0:
-		e.Replay = sync.OnceValues(func() (*proof.Epoch, error) { return wr.history.ReplayOf(before, e) })
-	}
+	}()
 }
 
 func (wr *Writer) replay(build func() (*proof.Epoch, error)) func() (*proof.Epoch, error) {

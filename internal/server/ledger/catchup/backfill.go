@@ -308,12 +308,13 @@ func (f *fetcher) saveReplayed(second *tree.Tree, from *epoch.Epoch, epochs []*e
 	defer b.Close()
 	to := epochs[len(epochs)-1]
 	b.PutPlaces(epochs, to.Size())
-	if err := b.BeginUndo(from, epochs)(); err != nil {
-		return err
-	}
-	if to.Size() < next {
+	if to.Size() >= next {
+		if err := b.PutUndo(from, epochs); err != nil {
+			return err
+		}
+	} else {
 		b.PutCheckpoint(to.Size(), to.State.Vector, to.State.Tally)
-		changed, err := b.PutDirs(from.Version, to.Version, to.Size(), second.Usages)
+		changed, err := b.PutChanges(from, epochs, second.Usages)
 		for dir := range changed {
 			if f.detached[dir] != above {
 				f.detached[dir] = above

@@ -59,7 +59,6 @@ func (s *Saver) Checkpoint(sync func() error) (err error) {
 			err = s.db.Fail(stays) // Open tries again, before anything is built on those layers
 		}
 	}()
-	putUndo := b.BeginUndo(from, epochs)
 	for _, e := range epochs {
 		b.PutEpoch(e)
 	}
@@ -73,15 +72,14 @@ func (s *Saver) Checkpoint(sync func() error) (err error) {
 		}
 	}
 	b.PutCheckpoint(size, to.State.Vector, to.State.Tally)
-	tallies, err := b.PutDirs(from.Version, to.Version, size, s.tree.Usages)
-	if err = cmp.Or(err, b.SpillErr, putUndo(), sync(), s.db.Err(), s.tree.Tries.Err()); err != nil {
+	tallies, err := b.PutChanges(from, epochs, s.tree.Usages)
+	if err = cmp.Or(err, sync(), s.db.Err(), s.tree.Tries.Err()); err != nil {
 		return err
 	}
 	if err := b.CommitTarget(p.Target, to.State.Policy.FS, s.bookmark); err != nil {
 		return err
 	}
 	s.tree.Usages.Update(tallies)
-	s.tree.Tries.Compared(to.Version)
 	s.tree.Flush(size)
 	s.bookmark = size
 	s.history.MarkSaved(p)

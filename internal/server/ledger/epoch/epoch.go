@@ -42,6 +42,8 @@ type Epoch struct {
 	Grants     []format.Grant
 	Weight     int
 	Replay     func() (*proof.Epoch, error)
+	// TakeEdits, unless it is nil, returns what the epoch did to the tree. It returns nil after the first time.
+	TakeEdits func() *layers.Edits
 }
 
 // Size returns that of the history which ends with e.

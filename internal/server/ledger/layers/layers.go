@@ -123,12 +123,12 @@ type Usages map[format.Stamp]Usage
 // ItemBytes returns about what a record takes in a page.
 func ItemBytes(record []byte) int { return len(format.Tag{}) + 1 + len(record) }
 
-// Change counts an item that puts one record in place of another. Either may be nil.
+// Change counts an item that puts one record in place of another. Either may be empty.
 func (t *Usage) Change(before, after []byte) {
-	if before != nil {
+	if len(before) > 0 {
 		t.Live -= ItemBytes(before)
 	}
-	if t.Stored += ItemBytes(after); after != nil {
+	if t.Stored += ItemBytes(after); len(after) > 0 {
 		t.Live += ItemBytes(after)
 	}
 }

@@ -20,7 +20,8 @@ type Batch struct {
 	// SpillTo, if set, takes the pages of layers once the batch has spillAfter bytes: see LayerWriter.spill.
 	SpillTo    *pebble.DB
 	HasSpilled bool
-	SpillErr   error
+	spilled    *pebble.Batch
+	spillErr   error
 }
 
 // Put encodes a record.

@@ -71,19 +71,34 @@ func (w *LayerWriter) Flush() {
 }
 
 // spillAfter bounds a checkpoint's batch, which lies in memory. One directory's layer may be larger than that.
-const spillAfter = 8 << 20
+const spillAfter, spillStep = 8 << 20, 512 << 10
 
 // spill writes a page ahead of its checkpoint. Nobody reads a layer above the last checkpoint, and a
 // marker has such layers removed unless the batch is committed. Its sync then covers them too.
 func (w *LayerWriter) spill(k, page []byte) {
 	if !w.HasSpilled {
 		w.HasSpilled = true
-		w.SpillErr = w.SpillTo.Set(Key(KeySpilled), codec.Encode(Integer(&w.Size)), pebble.NoSync)
+		w.spillErr = w.SpillTo.Set(Key(KeySpilled), codec.Encode(Integer(&w.Size)), pebble.NoSync)
 		w.Delete(Key(KeySpilled), nil)
 	}
-	if w.SpillErr == nil {
-		w.SpillErr = w.SpillTo.Set(k, page, pebble.NoSync)
+	if w.spilled == nil {
+		w.spilled = w.SpillTo.NewBatch()
 	}
+	if w.spilled.Set(k, page, nil); w.spilled.Len() >= spillStep {
+		w.endSpill()
+	}
+}
+
+// endSpill writes the pages that spill has gathered, and returns the first failure to write any.
+func (b *Batch) endSpill() error {
+	if b.spilled != nil {
+		if b.spillErr == nil {
+			b.spillErr = b.spilled.Commit(pebble.NoSync)
+		}
+		b.spilled.Close()
+		b.spilled = nil
+	}
+	return b.spillErr
 }
 
 // ErrHugeDir is for a reader that has too little room, and must scan the directory.

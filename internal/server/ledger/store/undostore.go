@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -28,44 +27,55 @@ const (
 // undoPageBytes is small, since a reader of one directory unpacks a whole page.
 const undoPageBytes = 16 << 10
 
-// BeginUndo starts to make the log of epochs that are in the tries, and end in a checkpoint. That takes as long as all
-// else of the checkpoint, so it has a goroutine of its own. put must be called: it waits for the log, and adds it.
-func (b *Batch) BeginUndo(from *epoch.Epoch, epochs []*epoch.Epoch) (put func() error) {
-	if len(epochs) == 0 {
-		return func() error { return nil }
+// PutUndo adds the log of epochs that are in the tries and end in a checkpoint which has its layers already.
+func (b *Batch) PutUndo(from *epoch.Epoch, epochs []*epoch.Epoch) error {
+	u, err := undo.OfVersions(from, epochs)
+	if err == nil {
+		b.PutUndoLog(u, epoch.Span{From: from.Size(), To: epochs[len(epochs)-1].Size()})
 	}
-	made := sync.OnceValues(func() (*undo.Log, error) {
-		u, err := undo.OfVersions(from, epochs)
-		if err == nil {
-			u.Sort()
-		}
-		return u, err
-	})
-	go made()
-	return func() error {
-		u, err := made()
-		if err == nil {
-			b.PutUndoLog(u, epoch.Span{From: from.Size(), To: epochs[len(epochs)-1].Size()})
-		}
-		return err
-	}
+	return err
 }
 
 // PutUndoLog adds that of the epochs between two checkpoints.
 func (b *Batch) PutUndoLog(u *undo.Log, s epoch.Span) {
+	w := b.beginUndoLog(s)
+	for dir, changes := range u.Dirs() {
+		w.add(dir, changes)
+	}
+	w.flush()
+}
+
+// An undoWriter cuts a log into pages.
+type undoWriter struct {
+	batch        *Batch
+	size         uint64 // of its checkpoint
+	page, packed []byte
+	last         cold.Record
+}
+
+func (b *Batch) beginUndoLog(s epoch.Span) *undoWriter {
 	b.Put(Key(KeyUndo, s.To, UndoStart), Integer(&s.From))
-	u.Sort()
-	var page []byte
-	for i, r := range u.Records {
-		page = cold.AppendRecord(page, r)
-		if len(page) >= undoPageBytes || i == len(u.Records)-1 {
-			b.buf = s2.Encode(b.buf[:cap(b.buf)], page)
-			b.Set(append(Key(KeyUndo, s.To, undoPage), r.Key...), b.buf, nil)
-			page = page[:0]
+	return &undoWriter{batch: b, size: s.To}
+}
+
+// add takes the directories in order.
+func (w *undoWriter) add(dir *undo.Dir, changes []undo.Change) {
+	if dir.Emptied != 0 {
+		w.batch.Put(Key(KeyUndo, w.size, undoEmptied, uint64(dir.ID)), Integer(&dir.Emptied))
+	}
+	for i := range changes {
+		w.last = changes[i].Record(dir.ID, w.last.Key[:0])
+		if w.page = cold.AppendRecord(w.page, w.last); len(w.page) >= undoPageBytes {
+			w.flush()
 		}
 	}
-	for dir, number := range u.Emptied {
-		b.Put(Key(KeyUndo, s.To, undoEmptied, uint64(dir)), Integer(&number))
+}
+
+func (w *undoWriter) flush() {
+	if len(w.page) > 0 {
+		w.packed = s2.Encode(w.packed[:cap(w.packed)], w.page)
+		w.batch.Set(append(Key(KeyUndo, w.size, undoPage), w.last.Key...), w.packed, nil)
+		w.page = w.page[:0]
 	}
 }
 
