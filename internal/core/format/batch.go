@@ -2,6 +2,8 @@ package format
 
 import (
 	"crypto/rand"
+	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -41,7 +43,7 @@ func (b SignatureBatch) Valid() bool {
 	for i := range b {
 		key, sig := b[i].key, &b[i].sig
 		if places[key] == 0 {
-			if places[key] = len(sum); !sum.add(key[:]) {
+			if places[key] = len(sum); !sum.addKey(key) {
 				return false
 			}
 		}
@@ -72,6 +74,29 @@ func (p *products) add(encoded []byte) bool {
 	*p = append(*p, product{})
 	_, err := (*p)[len(*p)-1].point.SetCompressedY((*curve.CompressedEdwardsY)(encoded))
 	return err == nil
+}
+
+// To decode a key takes a sixth as long as to check a signature, and a voucher meets the same ones all the time. Each
+// has one place here, which it takes from any other. The places are enough for most of a large team, and hold at most 7 MB.
+var decodedKeys [1 << 15]atomic.Pointer[decodedKey]
+
+type decodedKey struct {
+	key   PublicKey
+	point curve.EdwardsPoint
+}
+
+// addKey is add for a public key.
+func (p *products) addKey(key PublicKey) bool {
+	place := &decodedKeys[int(binary.LittleEndian.Uint16(key[:]))%len(decodedKeys)]
+	if known := place.Load(); known != nil && known.key == key {
+		*p = append(*p, product{point: known.point})
+		return true
+	}
+	if !p.add(key[:]) {
+		return false
+	}
+	place.Store(&decodedKey{key, (*p)[len(*p)-1].point})
+	return true
 }
 
 func (p products) isOfSmallOrder() bool {

@@ -40,7 +40,8 @@ type Async func(check func() bool) (wait func() bool)
 
 // signaturesPerCheck is enough to gain from a batch, and few enough to share
 // a large epoch's among cores. Beyond maxChecks, the batches grow, which costs less.
-const signaturesPerCheck, maxChecks = 24, 12
+// Signatures are a third of the work, so where stretches keep the other cores busy, fewChecks are enough.
+const signaturesPerCheck, maxChecks, fewChecks = 24, 12, 3
 
 func (r *Replayer) history() format.Frontier {
 	line := r.Before.Clone()
@@ -74,7 +75,11 @@ func (r *Replayer) replayAll(epochs []proof.Epoch) (right int, err error) {
 // replayTogether moves past all of some epochs, or none. Their signatures, which are most of the work, are checked meanwhile.
 func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 	hashed := r.Async.hashAll(epochs)
-	var signatures []signature
+	count := 0
+	for _, e := range hashed {
+		count += len(e.Counted) + len(e.Pins.Releases)
+	}
+	signatures := make([]signature, 0, count)
 	for _, e := range hashed {
 		for j := range e.Counted {
 			s := &e.Counted[j].Structure
@@ -88,7 +93,7 @@ func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 		}
 	}
 	known, unknown := batchOf(signatures, r.Policy)
-	areSigned := r.Async.checkAll(known)
+	areSigned := r.Async.checkAll(known, len(r.Async.divide(hashed)))
 	next := *r
 	if err := next.applyEach(hashed); err != nil {
 		return err
@@ -195,13 +200,13 @@ func batchOf(signatures []signature, p *state.Policy) (batch format.SignatureBat
 	return batch, unknown
 }
 
-// checkAll starts to check a batch in even parts, and returns what waits for the outcome.
-func (start Async) checkAll(batch format.SignatureBatch) func() bool {
+// checkAll starts to check a batch in even parts, and returns what waits for the outcome. Some stretches run beside them.
+func (start Async) checkAll(batch format.SignatureBatch, stretches int) func() bool {
 	if start == nil || len(batch) == 0 {
 		return batch.Valid
 	}
 	var waits []func() bool
-	parts := min(max(len(batch)/signaturesPerCheck, 1), maxChecks)
+	parts := max(min(len(batch)/signaturesPerCheck, max(maxChecks+1-stretches, fewChecks)), 1)
 	for part := range slices.Chunk(batch, (len(batch)+parts-1)/parts) {
 		waits = append(waits, start(part.Valid))
 	}

@@ -13,8 +13,9 @@ import (
 // Nothing rests on what was foretold: each stretch must end just where the next one began.
 
 const (
-	maxStretches = 8
-	// leastStretch is how many structures take longer to apply than another goroutine takes to start.
+	// maxStretches evens out the work of eight cores.
+	maxStretches = 16
+	// leastStretch is how many changes take longer to apply than another goroutine takes to start.
 	leastStretch = 8
 	// maxSharedWitness bounds the memory of all stretches. Only one at a time has an epoch with a larger witness.
 	maxSharedWitness = 512 << 10
@@ -24,6 +25,7 @@ const (
 type hashedEpoch struct {
 	*proof.Epoch
 	hashes []format.Hash
+	work   int // its changes, and at least one for each structure
 }
 
 // A stretch is some epochs that one goroutine sees to.
@@ -31,16 +33,15 @@ type stretch []hashedEpoch
 
 // divide cuts epochs into stretches of about the same work.
 func (start Async) divide(epochs []hashedEpoch) (stretches []stretch) {
-	structures := 0
+	left := 0
 	for _, e := range epochs {
-		structures += len(e.Counted)
+		left += e.work
 	}
-	share := max(structures/maxStretches, leastStretch)
+	share := max(left/maxStretches, leastStretch)
 	first, taken := 0, 0
 	for i, e := range epochs {
-		taken += len(e.Counted)
-		structures -= len(e.Counted)
-		if start != nil && taken >= share && structures >= leastStretch && len(stretches)+1 < maxStretches {
+		taken, left = taken+e.work, left-e.work
+		if start != nil && taken >= share && left >= leastStretch && len(stretches)+1 < maxStretches {
 			stretches = append(stretches, epochs[first:i+1])
 			first, taken = i+1, 0
 		}
@@ -52,7 +53,10 @@ func (start Async) divide(epochs []hashedEpoch) (stretches []stretch) {
 func (start Async) hashAll(epochs []proof.Epoch) []hashedEpoch {
 	hashed := make([]hashedEpoch, len(epochs))
 	for i := range epochs {
-		hashed[i] = hashedEpoch{&epochs[i], make([]format.Hash, len(epochs[i].Counted))}
+		hashed[i] = hashedEpoch{Epoch: &epochs[i], hashes: make([]format.Hash, len(epochs[i].Counted))}
+		for j := range epochs[i].Counted {
+			hashed[i].work += max(len(epochs[i].Counted[j].Structure.Update.Changes), 1)
+		}
 	}
 	stretches := start.divide(hashed)
 	var waits []func() bool

@@ -41,7 +41,7 @@ func TestEpochsAreReplayedSideBySideAndOnlyOnce(t *testing.T) {
 	if out.Vouch.Size != s.Size() || len(out.Amendments) != 1 || !b.Head.Header.HasVector(b.VectorCheckpoint.Vector) {
 		t.Errorf("got %+v, with %d amendments", out.Vouch, len(out.Amendments))
 	}
-	const hashing, signatures, stretches = 5, 4, 5 + 5 // the amendment is a barrier
+	const hashing, signatures, stretches = 11, 3, 5 + 5 // the amendment is a barrier
 	if *started != hashing+signatures+stretches {
 		t.Errorf("%d checks were started", *started)
 	}
