@@ -53,6 +53,7 @@ func answerEntry(out *fuse.EntryOut, call func(*vfs.Entry) syscall.Errno) fuse.S
 	errno := call(&e)
 	out.NodeId = e.Node
 	out.SetEntryTimeout(e.Timeout)
+	out.SetAttrTimeout(e.AttrTimeout)
 	fillAttr(&out.Attr, &e.Attr)
 	return fuse.Status(errno)
 }

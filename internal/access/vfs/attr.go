@@ -33,8 +33,14 @@ func validID(id uint32) uint32 {
 
 // fillAttr describes n to the kernel. The caller holds mu.
 func fillAttr(n *node, out *Attr) {
+	*out = n.attr()
+	n.kernelSize.noteAnswer(n.info.Size)
+}
+
+// attr returns what stat shows of n. The caller holds mu.
+func (n *node) attr() Attr {
 	info := &n.info
-	*out = Attr{
+	out := Attr{
 		Inode:  n.inode(),
 		Size:   uint64(info.Size),
 		Mode:   meta.UnixMode(info),
@@ -45,7 +51,6 @@ func fillAttr(n *node, out *Attr) {
 
 		AccessTime: info.AccessTime, ModTime: info.ModTime, ChangeTime: info.ChangeTime,
 	}
-	n.kernelSize.noteAnswer(info.Size)
 	used := uint64(n.usedBytes())
 	if info.IsDir() {
 		out.Size = BlockSize
@@ -60,6 +65,7 @@ func fillAttr(n *node, out *Attr) {
 	if info.ChangeTime.Equal(n.beforeCreate) && n.created.After(info.ChangeTime) {
 		out.ModTime, out.ChangeTime = n.created, n.created
 	}
+	return out
 }
 
 // noteRights comes before n takes the attributes that a read has found. The kernel may ignore the

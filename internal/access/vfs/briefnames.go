@@ -3,6 +3,7 @@
 package vfs
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -49,6 +50,34 @@ func (ns *namespace) lendName(name alias, out *Entry) {
 		n.fromView = true
 		ns.namesLentAt = time.Now()
 		out.Timeout = nameTimeout
+	}
+}
+
+// lendAttributes lets the kernel keep those in the answer to a lookup, if it is for a plain file that nobody here has open. That spares
+// the request which would follow. The name is not lent, so each call with a path still gets them afresh.
+//
+// Of two answers that are under way the kernel keeps the first to arrive, which may be the older. So it
+// must drop what it was lent before it is told anything else.
+func (ns *namespace) lendAttributes(out *Entry) {
+	if !ns.lendsNames() || ns.AllowOther {
+		return
+	}
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	n := ns.table.nodes[out.Node]
+	switch {
+	case n == nil:
+	case n.lent != nil && *n.lent != out.Attr:
+		lent := n.lent
+		ns.mu.Unlock()
+		_ = ns.conn.DropAttributes(n.id) // It fails if the kernel has no such inode.
+		ns.mu.Lock()
+		if n.lent == lent {
+			n.lent = nil
+		}
+	case n.info.Mode.IsRegular() && !n.info.IsLinked() && n.opens == 0 && n.draft == nil && !n.stranded && n.attr() == out.Attr:
+		n.lent = cmp.Or(n.lent, new(out.Attr))
+		out.AttrTimeout = nameTimeout
 	}
 }
 

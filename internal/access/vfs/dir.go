@@ -25,7 +25,7 @@ type listing struct {
 
 func (f *FS) OpenDir(in *Request, out *Opened) syscall.Errno {
 	return f.serve(byPath, in, func(ctx context.Context, dir *node) error {
-		if f.reader.queue.IsEmpty() {
+		if f.Stale > 0 && f.reader.queue.IsEmpty() && !f.client.IsLeased(f.table.pathOf(dir)) {
 			f.reader.snapshot.ExpectReads() // Whoever lists a directory mostly looks at its entries next.
 		}
 		if err := f.reader.confirmViewed(ctx, dir); err != nil {

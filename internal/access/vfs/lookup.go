@@ -49,6 +49,7 @@ func (f *FS) Lookup(h *Request, name string, out *Entry) syscall.Errno {
 		err := f.names.lookupKeepingCovers(ctx, h.Caller, alias{dir, name}, out)
 		if err == nil {
 			f.names.lendName(alias{dir, name}, out)
+			f.names.lendAttributes(out)
 		}
 		return err
 	})

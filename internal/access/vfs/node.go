@@ -47,6 +47,7 @@ type node struct {
 	changed       uint64      // the serial of the last change made here
 	missed        uint64      // the serial of a sibling's save that it has yet to catch up with, or 0
 	gone          bool        // it was removed or replaced
+	lent          *Attr       // what the kernel may have been allowed to keep: see lendAttributes
 	misses        int         // of a directory: how many of its files had to be fetched
 
 	// Of a directory in which files have been created here.
@@ -246,8 +247,8 @@ func (n *node) introduce(out *Entry) {
 	n.fillEntry(out)
 }
 
-// fillEntry answers a lookup with n. The kernel may keep neither the name nor the attributes: of two
-// answers that are under way it keeps the first to arrive, which may be the older. The caller holds mu.
+// fillEntry answers a lookup with n. The kernel may keep neither the name nor the attributes, unless briefnames.go lends them.
+// The caller holds mu.
 func (n *node) fillEntry(out *Entry) {
 	out.Node = n.id
 	fillAttr(n, &out.Attr)

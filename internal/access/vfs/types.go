@@ -114,7 +114,8 @@ type Attr struct {
 type Entry struct {
 	Node uint64
 	Attr
-	Timeout time.Duration // for which the kernel may keep the name
+	Timeout     time.Duration // for which the kernel may keep the name
+	AttrTimeout time.Duration // and the attributes
 }
 
 // An Opened is a new handle. The kernel keeps the file's pages.
