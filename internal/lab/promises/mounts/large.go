@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -18,12 +19,17 @@ import (
 
 // large edits files of several blocks in every way, and makes the same edits to a copy in
 // memory. Some files are taken in turns under a lock, whole or by ranges, and some are one program's own.
+// One is an image, which only ever has small edits in place. So it comes to have hundreds of parts, and is tidied again and again.
 var large = workload{
 	name: "large",
 	prepare: func(*stage) error {
 		err := makeDirs("large")
 		for _, p := range portions {
-			err = cmp.Or(err, writeFile(p.path, syscall.O_CREAT, content(initial, 3*stripe)))
+			size := 3 * stripe
+			if p.path == image {
+				size = 2 * imageHalf
+			}
+			err = cmp.Or(err, writeFile(p.path, syscall.O_CREAT, content(initial, size)))
 		}
 		return err
 	},
@@ -44,6 +50,7 @@ type portion struct {
 var portions = []portion{
 	{"large/a", 0, 0}, {"large/b", 0, 0},
 	{"large/ranges", 0, stripe}, {"large/ranges", stripe, stripe}, {"large/ranges", 2 * stripe, 0},
+	{image, 0, imageHalf}, {image, imageHalf, imageHalf},
 }
 
 func (p portion) name() string  { return fmt.Sprint(p.path, "#", p.start) }
@@ -73,6 +80,8 @@ const (
 	megabyte    = 1 << 20
 	stripe      = 1_300_000 // Neighbours share a block and a page.
 	largestFile = 6 * megabyte
+	image       = "large/image"
+	imageHalf   = 5_900_000
 )
 
 func digest(text []byte) string {
@@ -122,11 +131,11 @@ func editAlone(w *worker) {
 
 // edit always changes something last, so its success proves that a lock was held throughout.
 func (w *worker) edit(e *event, p portion, fd int) error {
-	text, err := p.read(fd)
+	d := &editor{worker: w, portion: p, event: e, fd: fd}
+	err := d.load()
 	if err != nil {
 		return err
 	}
-	d := &editor{w, p, e, fd, text}
 	e.Was = digest(d.text)
 	steps := []func() error{d.overwrite, d.overwrite, d.sync, d.compare}
 	if p.length == 0 {
@@ -134,6 +143,9 @@ func (w *worker) edit(e *event, p portion, fd int) error {
 	}
 	if p.isWhole() { // A mapping is saved in whole pages.
 		steps = append(steps, d.mapAndWrite)
+	}
+	if p.path == image {
+		steps = []func() error{d.scatter, d.scatter, d.sync, d.compare}
 	}
 	for range 1 + w.random.IntN(6) {
 		if err := pick(w, steps...)(); err != nil {
@@ -144,6 +156,28 @@ func (w *worker) edit(e *event, p portion, fd int) error {
 	err = d.writeAt(0, []byte(w.unique()))
 	e.Value = digest(d.text)
 	return err
+}
+
+// load reads the portion. It begins with a few pages here and there, for which a mount fetches single segments.
+func (d *editor) load() (err error) {
+	pages := map[int][]byte{}
+	for range 4 {
+		at, page := d.random.IntN(cmp.Or(d.length, largestFile)), make([]byte, 4096)
+		n, err := syscall.Pread(d.fd, page[:min(len(page), cmp.Or(d.length, math.MaxInt)-at)], int64(d.start+at))
+		if err != nil {
+			return failure("read", err)
+		}
+		pages[at] = page[:n]
+	}
+	if d.text, err = d.read(d.fd); err != nil {
+		return err
+	}
+	for at, page := range pages {
+		if !bytes.HasPrefix(d.text[min(at, len(d.text)):], page) {
+			d.event.Flaw = fmt.Sprintf("the page at %d differed when it was read alone", at)
+		}
+	}
+	return nil
 }
 
 func (d *editor) note(format string, args ...any) {
@@ -185,6 +219,22 @@ func (d *editor) overwrite() error {
 	}
 	d.note("write %d at %d", len(text), at)
 	return d.writeAt(at, text)
+}
+
+// scatter makes small writes as a database does, often at the edge of a segment, and syncs some of them.
+func (d *editor) scatter() (err error) {
+	const segment = 16 << 10
+	near := d.random.IntN(d.length)
+	for left := 1 + d.random.IntN(30); left > 0 && err == nil; left-- {
+		at := pick(d.worker, d.random.IntN(d.length), near+d.random.IntN(megabyte))
+		at = pick(d.worker, at, max((d.start+at)/segment*segment-d.start+pick(d.worker, -1, 0, 1), 0)) % d.length
+		text := d.noise(min(pick(d.worker, 100, 4096, 3*segment), d.length-at))
+		d.note("write %d at %d", len(text), at)
+		if err = d.writeAt(at, text); err == nil && d.oneIn(8) {
+			err = d.sync()
+		}
+	}
+	return err
 }
 
 // stream writes the file anew from start to end, which a mount sends as it grows.
