@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,10 +17,14 @@ import (
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
 
-// A listing is what an open directory held when its reading began. The kernel
-// sends one request at a time for it.
+// firstNames is how many entries of a directory are listed before a program has shown that it wants the rest.
+const firstNames = 1024
+
+// A listing is what an open directory held when its reading began. Of a large one it is the first names from then, followed by
+// all the others from when those had been read. The kernel sends one request at a time for it.
 type listing struct {
 	entries []DirEntry
+	hasMore bool
 	hidden  error // takes the place of the end, if a protection hides some entries
 }
 
@@ -49,17 +54,15 @@ func (f *FS) ReadDir(in *ReadRequest, add func(DirEntry) bool) syscall.Errno {
 		l := f.names.listings[in.Handle]
 		f.mu.Unlock()
 		if in.Offset == 0 || l.entries == nil {
-			if err := f.reader.gatherTwins(ctx, dir); err != nil {
+			*l = listing{}
+			if err := f.names.extend(ctx, l, dir, firstNames); err != nil {
 				return err
 			}
-			err := f.reader.enter(ctx, 1, func() (err error) {
-				l.entries, err = f.names.list(ctx, dir)
-				return err
-			})
-			if err != nil && !errors.Is(err, client.ErrUnprotected) {
+		}
+		if in.Offset >= uint64(len(l.entries)) && l.hasMore {
+			if err := f.names.extend(ctx, l, dir, math.MaxInt); err != nil {
 				return err
 			}
-			l.hidden = err
 		}
 		if in.Offset >= uint64(len(l.entries)) {
 			return l.hidden
@@ -70,9 +73,32 @@ func (f *FS) ReadDir(in *ReadRequest, add func(DirEntry) bool) syscall.Errno {
 	})
 }
 
-// list returns what a directory holds, with the files being created in it here. It fails
+// extend adds to a listing what it lacks of up to so many of dir's entries.
+func (ns *namespace) extend(ctx context.Context, l *listing, dir *node, limit int) error {
+	if err := ns.reader.gatherTwins(ctx, dir); err != nil {
+		return err
+	}
+	var found []DirEntry
+	var hasMore bool
+	err := ns.reader.enter(ctx, 1, func() (err error) {
+		found, hasMore, err = ns.list(ctx, dir, limit)
+		return err
+	})
+	if err != nil && !errors.Is(err, client.ErrUnprotected) {
+		return err
+	}
+	given := map[string]bool{}
+	for _, e := range l.entries {
+		given[e.Name] = true
+	}
+	l.entries = append(l.entries, slices.DeleteFunc(found, func(e DirEntry) bool { return given[e.Name] })...)
+	l.hasMore, l.hidden = hasMore, err
+	return nil
+}
+
+// list returns up to so many entries of a directory, with the files being created in it here. It fails
 // with ErrNotExist only for one that is proved to be removed, as the C library takes that for "empty".
-func (ns *namespace) list(ctx context.Context, dir *node) ([]DirEntry, error) {
+func (ns *namespace) list(ctx context.Context, dir *node, limit int) (_ []DirEntry, hasMore bool, _ error) {
 	entry := func(name string, n *node) DirEntry {
 		return DirEntry{Name: name, Inode: n.inode(), Mode: meta.UnixMode(&n.info)}
 	}
@@ -84,22 +110,26 @@ func (ns *namespace) list(ctx context.Context, dir *node) ([]DirEntry, error) {
 			entries = append(entries, entry(n.name, n))
 		}
 		ns.mu.Unlock()
+		count := 0
 		listed, err := ns.reader.listVisible(ctx, at, func(info client.Info) bool {
+			if count++; count > limit {
+				return false
+			}
 			entries = append(entries, DirEntry{Name: info.Name, Inode: ns.table.numberOf(&info), Mode: meta.UnixMode(&info)})
 			return true
 		})
 		if errors.Is(err, client.ErrUnprotected) {
-			return entries, err
+			return entries, false, err
 		}
 		if err != nil && !meta.IsMissing(err) {
-			return nil, err
+			return nil, false, err
 		}
 		if err == nil && ns.reader.recognize(dir, at, &listed) {
 			slices.SortFunc(entries[2:], func(a, b DirEntry) int { return strings.Compare(a.Name, b.Name) })
-			return slices.CompactFunc(entries, func(a, b DirEntry) bool { return a.Name == b.Name }), nil
+			return slices.CompactFunc(entries, func(a, b DirEntry) bool { return a.Name == b.Name }), count > limit, nil
 		}
 		if err := ns.reader.relocateByPath(ctx, dir, at); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 }

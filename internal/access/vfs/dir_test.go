@@ -1,0 +1,54 @@
+//go:build linux
+
+package vfs
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func TestALargeDirectoryIsListedOnlyAsFarAsItIsRead(t *testing.T) {
+	b := newLockBench(t)
+	bob := b.cluster.Client("bob")
+	want := []string{".", ".."}
+	changes := []client.Change{client.Mkdir("/dir", client.Attr{})}
+	for i := range firstNames + 200 {
+		want = append(want, fmt.Sprint(i))
+		changes = append(changes, client.Write(fmt.Sprint("/dir/", i), nil, client.Attr{}))
+	}
+	for some := range slices.Chunk(changes, 256) {
+		_, err := bob.Apply(t.Context(), some...)
+		b.check(err)
+	}
+	dir, err := b.fs.names.lookup(t.Context(), 0, b.fs.table.nodes[Root], "dir")
+	b.check(err)
+	var opened Opened
+	b.wantOK(b.fs.OpenDir(&Request{Node: dir.id}, &opened))
+	read := func(offset, most int) (names []string) {
+		b.wantOK(b.fs.ReadDir(&ReadRequest{Request: Request{Node: dir.id}, Handle: opened.Handle, Offset: uint64(offset)}, func(e DirEntry) bool {
+			names = append(names, e.Name)
+			return len(names) < most
+		}))
+		return names
+	}
+
+	got := read(0, 100)
+	if listed := len(b.fs.names.listings[opened.Handle].entries); listed >= len(want) {
+		t.Errorf("all %d entries were listed for the first few", listed)
+	}
+	// Neither of these may hide another name, or show it twice.
+	_, err = bob.Apply(t.Context(), client.Unlink("/dir/"+got[2]), client.Write("/dir/new", nil, client.Attr{}))
+	b.check(err)
+	for more := got; len(more) > 0; got = append(got, more...) {
+		more = read(len(got), 100)
+	}
+	if again := read(50, 100); !slices.Equal(again, got[50:150]) {
+		t.Errorf("an offset has changed its meaning: %q", again)
+	}
+	if want = append(want, "new"); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+		t.Errorf("it gave %d names, want %d: %q", len(got), len(want), got)
+	}
+}
