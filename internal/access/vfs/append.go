@@ -29,8 +29,6 @@ const (
 	retryDelay = 2 * time.Second
 	// followInterval is how long an open file goes without a look at the newest version.
 	followInterval = 250 * time.Millisecond
-	// longestWatchPause is the same while no program asks.
-	longestWatchPause = time.Second
 )
 
 // errBehind says that a draft was not saved because its file has a newer version.
@@ -350,29 +348,6 @@ func (rd *reader) findRival(ctx context.Context, n *node) (rival *client.Info, e
 	})
 	return rival, err
 }
-
-// watchEnd has n grow for as long as it has a reader, since sendfile and splice never ask
-// for a size. It looks less often while nothing is appended. The caller holds mu.
-func (sv *saver) watchEnd(n *node, after time.Duration) {
-	if n.watched || n.readers == 0 || n.executed || sv.At != nil {
-		return
-	}
-	n.watched = true
-	time.AfterFunc(after, func() {
-		next := nextWatchPause(after)
-		if sv.follows(sv.life, n, false) && sv.pages.showSize(sv.life, n) == nil {
-			next = followInterval
-		}
-		sv.mu.Lock()
-		defer sv.mu.Unlock()
-		n.watched = false
-		if sv.life.Err() == nil {
-			sv.watchEnd(n, next)
-		}
-	})
-}
-
-func nextWatchPause(last time.Duration) time.Duration { return min(2*last, longestWatchPause) }
 
 // isFollowedLog reports whether n moves to every new version because of what its readers have seen. A new
 // descriptor must not share that, unless it has to share what is written in place. The caller holds mu.

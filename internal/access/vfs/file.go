@@ -33,6 +33,7 @@ type editor struct {
 	updater  *updater
 	versions *versions
 	saver    *saver
+	watcher  *watcher
 
 	streams *semaphore.Weighted // bounds the drafts that are sent while they grow
 }

@@ -160,7 +160,7 @@ func newFS(life context.Context, c *client.Client, k Kernel, o Options) *FS {
 	return &FS{
 		shared: s, table: nt, locks: lt, reader: rd, pages: pc, updater: up, versions: vs, saver: sv,
 		locker: &locker{s, nt, lt, rd, pc, vs, sv},
-		editor: &editor{s, nt, lt, rd, pc, up, vs, sv, semaphore.NewWeighted(maxStreams)},
+		editor: &editor{s, nt, lt, rd, pc, up, vs, sv, &watcher{shared: s, saver: sv, files: map[*node]*watch{}}, semaphore.NewWeighted(maxStreams)},
 		names: &namespace{
 			shared: s, table: nt, reader: rd, pages: pc, updater: up, versions: vs, saver: sv,
 			covers: new(coverList), listings: map[uint64]*listing{},

@@ -66,7 +66,7 @@ func (ed *editor) open(n *node, who Caller, flags uint32, out *Opened) {
 		// If this process were killed, its close would wait for its own answer for ever.
 		out.NoFlush = true
 	}
-	ed.saver.watchEnd(n, followInterval)
+	ed.watcher.add(n)
 	out.Direct = h.direct
 }
 

@@ -82,7 +82,6 @@ type node struct {
 	grew       bool // it has followed them
 	endMayMove bool // the draft has only writes that may be appends
 	extended   bool // it has, whether or not a program has seen that
-	watched    bool // see watchEnd
 	lastCall   callState
 	lastCaller uint32 // its thread
 

@@ -262,8 +262,8 @@ func TestOnlyAReaderHasItsFileGrowUnasked(t *testing.T) {
 	b := newLockBench(t)
 	writer := b.openToWrite(b.file)
 	b.fs.mu.Lock()
-	watched := b.file.watched
-	b.file.watched = true // The test takes the timer's place.
+	watched := b.fs.editor.watcher.files[b.file] != nil
+	b.fs.editor.watcher.files[b.file] = &watch{isLooking: true} // The test takes the watcher's place.
 	b.fs.mu.Unlock()
 	if watched {
 		t.Error("a file with no reader is watched")

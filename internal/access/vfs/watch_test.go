@@ -3,8 +3,16 @@
 package vfs
 
 import (
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // TestAnOpenLogGrowsForSendfileAlone shows that a look has the log grow.
@@ -15,4 +23,73 @@ func TestAQuietLogGrowsSoonForSendfile(t *testing.T) {
 			t.Fatalf("after %v of quiet, the next look takes %v", quiet, pause)
 		}
 	}
+}
+
+func TestOnlyPathsInAChangedDirectoryAreReadAgain(t *testing.T) {
+	var mu sync.Mutex
+	var reads []string
+	versions := map[string]byte{}
+	memo := newHashMemo(func(_ context.Context, at string) ([32]byte, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		reads = append(reads, at)
+		return [32]byte{1, versions[at]}, nil
+	})
+	files := []string{"/top", "/a/x/1", "/a/x/2", "/a/y/1", "/a/y/2"}
+	look := func(want ...string) {
+		t.Helper()
+		reads = nil
+		found := memo.find(t.Context(), files)
+		if slices.Sort(reads); !slices.Equal(reads, want) {
+			t.Errorf("it read %q, want %q", reads, want)
+		}
+		for _, at := range files {
+			if found[at] != [32]byte{1, versions[at]} {
+				t.Errorf("%s has an old hash", at)
+			}
+		}
+	}
+	look("/a", "/a/x", "/a/x/1", "/a/x/2", "/a/y", "/a/y/1", "/a/y/2", "/top")
+	look("/a", "/top")
+	for at := "/a/y/2"; at != "/"; at = path.Dir(at) {
+		versions[at]++
+	}
+	look("/a", "/a/x", "/a/y", "/a/y/1", "/a/y/2", "/top")
+	look("/a", "/top")
+}
+
+func TestOneOfManyOpenFilesGrowsUnasked(t *testing.T) {
+	b := newLockBench(t)
+	bob := b.cluster.Client("bob")
+	changes := []client.Change{client.Mkdir("/logs", client.Attr{})}
+	for i := range 2 * manyWatched {
+		changes = append(changes, client.Write(fmt.Sprint("/logs/", i), nil, client.Attr{}))
+	}
+	_, err := bob.Apply(t.Context(), changes...)
+	b.check(err)
+	dir, err := b.fs.names.lookup(t.Context(), 0, b.fs.table.nodes[Root], "logs")
+	b.check(err)
+	for i := range 2 * manyWatched {
+		b.file, err = b.fs.names.lookup(t.Context(), 0, dir, fmt.Sprint(i))
+		b.check(err)
+		b.open()
+	}
+	await := func(what string, isSo func() bool) {
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+			b.fs.mu.Lock()
+			done := isSo()
+			b.fs.mu.Unlock()
+			if done {
+				return
+			}
+		}
+		t.Fatal("it is never so that ", what)
+	}
+	await("all files count as quiet", func() bool {
+		isNew := func(w *watch) bool { return w.pause < longestWatchPause }
+		return !slices.ContainsFunc(slices.Collect(maps.Values(b.fs.editor.watcher.files)), isNew)
+	})
+	_, err = bob.WriteFile(t.Context(), b.fs.table.pathOf(b.file), []byte("line"))
+	b.check(err)
+	await("the file has grown", func() bool { return b.file.info.Size == 4 })
 }
