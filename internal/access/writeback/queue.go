@@ -26,6 +26,9 @@ const (
 	maxQueued      = 512
 	maxQueuedBytes = 8 << 20
 	maxBatch       = 256
+	// gatherTime is the least time from one update to the next, unless somebody waits or the queue fills up. Each
+	// update holds up the mount's reads for a moment, and costs the nodes more than dozens of changes do.
+	gatherTime = 20 * time.Millisecond
 	// On a slow link the bound on bytes is what has lately been saved in backlogTime.
 	backlogTime    = 250 * time.Millisecond
 	minQueuedBytes = 128 << 10
@@ -39,7 +42,7 @@ const (
 var errLostRace = errors.New("the file has a newer version")
 
 // A Queue saves deferred changes in the background, in order. Those that gather
-// while one update is under way go together in the next. Until a change is saved,
+// between two updates go together. Until a change is saved,
 // the queue's overlay shows it.
 //
 // Each change was checked under an exclusive lease and is fenced by it, so it is refused only if the policy
@@ -59,7 +62,8 @@ type Queue struct {
 	// hasGivenUp says that tickets have left out of turn since the log was last synced, which no tag tells. Only the sender uses it.
 	hasGivenUp bool
 	runNumber  uint32 // 0 if it only saves what an earlier queue has left
-	wake       chan struct{}
+	wake       signal // there is something to save
+	hurry      signal // and it should not wait for more
 	disk       *deferLog
 	losses     *Losses
 	// keepBusy makes umount fail until release is called.
@@ -101,7 +105,7 @@ type Config struct {
 func newQueue(c *client.Client, home string, logger *slog.Logger) *Queue {
 	return &Queue{
 		client: c, log: logger, home: home,
-		wake: make(chan struct{}, 1), progress: make(chan struct{}),
+		wake: newSignal(), hurry: newSignal(), progress: make(chan struct{}),
 		maxBytes: minQueuedBytes, claims: map[*claim]struct{}{},
 		losses: NewLosses(Keeper{c, home}), leaseNumbers: map[*client.Lease]uint64{},
 	}
@@ -142,6 +146,7 @@ func (q *Queue) await(ctx context.Context, done func() bool) error {
 		if q.homeFull || isHomeFull(q.client.HomeError()) {
 			return syscall.ENOSPC
 		}
+		q.hurry.raise()
 		progress := q.progress
 		q.mu.Unlock()
 		select {
@@ -187,9 +192,9 @@ func (q *Queue) add(t *Ticket, c *claim, effects []Effect, failures int) bool {
 	q.tickets = append(q.tickets, t)
 	q.bytes += t.bytes()
 	q.overlay.add(t, effects)
-	select {
-	case q.wake <- struct{}{}:
-	default:
+	q.wake.raise()
+	if len(q.tickets) >= maxBatch || q.bytes >= q.maxBytes/2 {
+		q.hurry.raise()
 	}
 	return true
 }
@@ -276,20 +281,51 @@ func (q *Queue) passed(serial uint64) bool {
 
 // run saves changes until ctx ends. Those that are left stay in the log.
 func (q *Queue) run(ctx context.Context) {
+	gathered := time.NewTimer(0)
 	for size := maxBatch; ctx.Err() == nil; {
-		if !q.IsEmpty() {
-			size = q.SaveFront(ctx, size)
+		if q.IsEmpty() {
+			select {
+			case <-q.wake:
+			case <-ctx.Done():
+			}
 			continue
 		}
 		select {
-		case <-q.wake:
+		case <-gathered.C:
+		case <-q.hurry:
 		case <-ctx.Done():
+			continue
+		}
+		first := q.oldest()
+		gathered.Reset(gatherTime)
+		if size = q.SaveFront(ctx, size); q.oldest() == first {
+			q.hurry.raise() // It is to be tried again.
 		}
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.stopping = true
 	q.endBusy()
+}
+
+// oldest returns the first ticket, or nil.
+func (q *Queue) oldest() *Ticket {
+	if front := q.Front(1); len(front) > 0 {
+		return front[0]
+	}
+	return nil
+}
+
+// A signal is taken once, however often it has been raised.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
 }
 
 // Front returns the oldest tickets.
