@@ -4,10 +4,10 @@ package proc
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +25,6 @@ var (
 type systemCall struct {
 	Number int
 	args   [6]uint64
-	stack  uint64
 }
 
 // Call returns the system call in which the thread is waiting, if that is known within a limit. A request can arrive
@@ -38,21 +37,53 @@ func (t Thread) Call(limit time.Duration) (c systemCall, known bool) {
 	defer stop()
 	lines := make(chan string, 1)
 	go func() {
-		for ; ctx.Err() == nil; time.Sleep(50 * time.Microsecond) {
-			text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t)) // If that fails, there are no numbers.
-			if string(text) != "running\n" {
-				lines <- string(text)
+		for tries := 1; ctx.Err() == nil; tries++ {
+			if line := t.callLine(); line != "running\n" {
+				lines <- line
 				return
+			}
+			if tries >= quickTries {
+				time.Sleep(50 * time.Microsecond)
 			}
 		}
 	}()
 	select {
 	case line := <-lines:
-		_, err := fmt.Sscan(line, &c.Number, &c.args[0], &c.args[1], &c.args[2], &c.args[3], &c.args[4], &c.args[5], &c.stack)
-		return c, err == nil && c.stack != 0 // A worker of io_uring has no stack, and shows its maker's call.
+		return parseCall(line)
 	case <-ctx.Done():
 		return c, false
 	}
+}
+
+// quickTries is how often a thread that is still running is looked at without a sleep, which can take a millisecond.
+const quickTries = 8
+
+// callLine returns nothing if it fails. Package os would make twice the system calls.
+func (t Thread) callLine() string {
+	fd, err := unix.Open("/proc/"+strconv.Itoa(int(t))+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	defer unix.Close(fd)
+	var line [256]byte
+	size, _ := unix.Read(fd, line[:])
+	return string(line[:max(size, 0)])
+}
+
+func parseCall(line string) (c systemCall, known bool) {
+	var numbers [8]uint64
+	fields := strings.Fields(line)
+	if len(fields) < len(numbers) {
+		return c, false
+	}
+	for i := range numbers {
+		var err error
+		if numbers[i], err = strconv.ParseUint(fields[i], 0, 64); err != nil {
+			return c, false
+		}
+	}
+	c = systemCall{Number: int(numbers[0]), args: [6]uint64(numbers[1:])}
+	return c, numbers[7] != 0 // A worker of io_uring has no stack, and shows its maker's call.
 }
 
 // IsNotRenaming reports whether the thread is known to be in mkdir, mknod, symlink, link, bind, open or stat.
