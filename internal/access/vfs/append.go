@@ -40,7 +40,7 @@ var errBehind = errors.New("the file has a newer version")
 func (sv *saver) saveSoon(ctx context.Context, n *node, in *WriteRequest) {
 	sv.mu.Lock()
 	isRead := func(n *node) bool { return n.opens > n.writers }
-	hasReader := n.appended && (isRead(n) || slices.ContainsFunc(sv.table.siblings(n), isRead))
+	hasReader := n.onlyAppends() && (isRead(n) || slices.ContainsFunc(sv.table.siblings(n), isRead))
 	sv.mu.Unlock()
 	// The reader is shown these bytes only once they are saved, and may not ask for them.
 	direct := sv.table.handle(in.Handle).direct
@@ -177,7 +177,6 @@ func (vs *versions) moveOnto(ctx context.Context, n *node, newest client.Info, b
 	}
 	if rebased != nil {
 		vs.pages.noteTakenRoom(n, rebased)
-		n.appended = n.appended || !rebased.positioned && !rebased.isBare()
 		n.draft.discard()
 	} else if n.draft != nil {
 		n.dropDraft()
@@ -239,13 +238,11 @@ func (n *node) moveTo(file *client.File, d *draft) {
 	if d != nil {
 		size = d.size
 	}
+	n.rebase(d)
 	n.noteSize(size)
-	n.isNew = false
-	n.openings = nil
 	n.info = newest
 	n.info.Size = size
 	n.file = file
-	n.draft = d
 	n.checked = time.Now()
 	if d != nil {
 		meta.Apply(&n.info, n.unsaved, time.Now())
@@ -261,7 +258,7 @@ func (n *node) noteSize(size int64) {
 	if size != n.info.Size {
 		n.resizes++
 		n.kernelSize.outdated = true
-		n.appendsMoved = n.appendsMoved || n.appended
+		n.appendsMoved = n.appendsMoved || n.onlyAppends()
 	}
 }
 

@@ -88,7 +88,7 @@ func (vs *versions) resumeCut(n *node, handle uint64, offset int64) error {
 
 // cutAgain gives n, which has no draft, one with the truncation that has yielded. The caller holds n's lock and mu.
 func (vs *versions) cutAgain(n *node) {
-	n.draft = vs.newDraft(n)
+	n.begin(vs.newDraft(n))
 	n.draft.truncate(n.yielded.cut)
 	n.draft.handles = n.yielded.handles
 	n.noteSize(n.draft.size)

@@ -164,8 +164,8 @@ func (pc *pageCache) collectMapped(l *fileLock) {
 	exclusive := l.isExclusive()
 	lost := l.lost()
 	nodes := map[*node]bool{}
-	for _, h := range pc.table.handles {
-		if h.writes && (lost || exclusive && (h.node == l.node || h.mayMapFor(l))) {
+	for _, h := range pc.table.writableHandles() {
+		if lost || exclusive && (h.node == l.node || h.mayMapFor(l)) {
 			nodes[h.node] = true
 		}
 	}

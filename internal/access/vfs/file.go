@@ -544,7 +544,7 @@ func (ed *editor) edit(ctx context.Context, n *node, unprivileged *Caller, chang
 		return errDropped
 	}
 	if n.draft == nil {
-		n.draft = ed.versions.newDraft(n)
+		n.begin(ed.versions.newDraft(n))
 	}
 	info := n.info
 	ed.mu.Unlock()
@@ -564,13 +564,10 @@ func (ed *editor) edit(ctx context.Context, n *node, unprivileged *Caller, chang
 	ed.locks.noteAuthor(ctx, n)
 	n.info.Size = n.draft.size
 	n.failedWrite = failedWrite{}
-	n.refused = false
-	n.appended = !n.draft.positioned
-	n.appendsStuck = n.appendsStuck && n.appended
+	n.noteEdit()
 	if !n.draft.hasAppends() {
 		n.lastCall = callEnded
 	}
-	n.endMayMove = n.draft.mayBeAppends() && n.draft.kept > 0 && !n.draft.locked
 	ed.follow(n)
 	return err
 }
@@ -648,13 +645,8 @@ func (f *FS) Release(in *HandleRequest) {
 			n.dropWrites()
 		}
 		f.table.noteRelease(n, in.Handle)
-		if f.table.handles[in.Handle].writes {
-			n.writers--
-		} else {
-			n.readers--
-		}
+		f.table.removeHandle(n, in.Handle)
 		n.kernelSize.emptiers = deleteItem(n.kernelSize.emptiers, in.Handle)
-		delete(f.table.handles, in.Handle)
 		delete(n.dropped, in.Handle)
 		save := (n.writers == 0 || unmapped) && !n.refused
 		f.mu.Unlock()
@@ -677,11 +669,9 @@ func (nt *nodeTable) rest(n *node) {
 		return
 	}
 	if n.draft != nil { // it could not be saved, or has no name any more
-		n.draft.discard()
+		n.abandon()
 		n.detach()
-		n.draft = nil
 		n.gone = true
-		n.refused = true
 	}
 	n.kernelSize.noteEvictable()
 	n.file = nil

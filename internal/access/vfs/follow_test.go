@@ -246,7 +246,7 @@ func TestAPrivateFileIsSavedNowhereOnceItsRuleIsGone(t *testing.T) {
 	b.check(err)
 	private.info.ID = forged.Version(0)
 	b.fs.reader.learnEnclosure(ctx, private, "/ruled/file") // as if the answer to its first save had been held back
-	private.draft = b.fs.versions.newDraft(private)
+	private.begin(b.fs.versions.newDraft(private))
 	private.draft.replaces = &client.Info{Version: forged.Version(0)}
 	if _, err := b.fs.saver.commit(ctx, private, nil, client.Attr{}); !errors.Is(err, client.ErrPermission) {
 		t.Errorf("its save gave %v", err)

@@ -178,7 +178,7 @@ func (ed *editor) pinNewest(ctx context.Context, n *node, flags uint32) (newest 
 	onlyAppends := wanted(flags) == unix.W_OK && flags&syscall.O_APPEND != 0
 	needsContents := !onlyAppends && flags&syscall.O_TRUNC == 0
 	ed.mu.Lock()
-	hasAppends := n.appended && !n.refused
+	hasAppends := n.onlyAppends() && !n.refused
 	ed.mu.Unlock()
 	if hasAppends && needsContents {
 		_ = ed.saver.flushAppends(ctx, n) // Others' appends show only after this. A failure is for the writer to hear of.
@@ -272,16 +272,6 @@ func (ed *editor) prepareCut(ctx context.Context, n *node, size uint64) (outdate
 		return false, cmp.Or(ctx.Err(), error(syscall.ESTALE))
 	}
 	return true, nil
-}
-
-// handlesOn returns those that are open on n. The caller holds mu.
-func (nt *nodeTable) handlesOn(n *node) (handles []handle) {
-	for _, h := range nt.handles {
-		if h.node == n {
-			handles = append(handles, h)
-		}
-	}
-	return handles
 }
 
 // seemsClosed reports whether n is open beyond the caller's pins, but each of its handles has

@@ -3,6 +3,8 @@
 package vfs
 
 import (
+	"iter"
+	"slices"
 	"syscall"
 	"time"
 
@@ -54,20 +56,57 @@ func (ed *editor) open(n *node, who Caller, flags uint32, out *Opened) {
 		ed.table.noteNewReader(n)
 	}
 	out.Handle = ed.table.next()
-	ed.table.handles[out.Handle] = h
+	ed.table.addHandle(out.Handle, h)
 	n.opens++
 	n.executed = n.executed || flags&openExec != 0
-	if h.writes {
-		n.writers++
-	} else {
-		n.readers++
-	}
 	if !h.writes && proc.Thread(who.PID).IsOurs() {
 		// If this process were killed, its close would wait for its own answer for ever.
 		out.NoFlush = true
 	}
 	ed.watcher.add(n)
 	out.Direct = h.direct
+}
+
+// addHandle and removeHandle keep the lists that spare a call a search through all open files. The caller holds mu.
+func (nt *nodeTable) addHandle(id uint64, h handle) {
+	nt.handles[id] = h
+	h.node.handles = append(h.node.handles, id)
+	if h.writes {
+		nt.writable[id] = struct{}{}
+		h.node.writers++
+	} else {
+		h.node.readers++
+	}
+}
+
+func (nt *nodeTable) removeHandle(n *node, id uint64) {
+	if nt.handles[id].writes {
+		n.writers--
+	} else {
+		n.readers--
+	}
+	n.handles = slices.DeleteFunc(n.handles, func(other uint64) bool { return other == id })
+	delete(nt.writable, id)
+	delete(nt.handles, id)
+}
+
+// writableHandles yields those that can write. The caller holds mu.
+func (nt *nodeTable) writableHandles() iter.Seq2[uint64, handle] {
+	return func(yield func(uint64, handle) bool) {
+		for id := range nt.writable {
+			if !yield(id, nt.handles[id]) {
+				return
+			}
+		}
+	}
+}
+
+// handlesOn returns those that are open on n. The caller holds mu.
+func (nt *nodeTable) handlesOn(n *node) (handles []handle) {
+	for _, id := range n.handles {
+		handles = append(handles, nt.handles[id])
+	}
+	return handles
 }
 
 // mayBeLog reports whether anybody has appended to n's file, or that is empty, so that a reader can only be waiting for more. The caller holds mu.

@@ -30,10 +30,7 @@ func (lt *lockTable) noteLateEdits(l *fileLock) {
 	if !l.isExclusive() && !l.lost() {
 		return
 	}
-	for id, h := range lt.table.handles {
-		if !h.writes {
-			continue
-		}
+	for id, h := range lt.table.writableHandles() {
 		h.outlivedLock = true
 		lt.table.handles[id] = h
 		switch n := h.node; {
@@ -53,7 +50,7 @@ func (lt *lockTable) noteLateEdits(l *fileLock) {
 func (lc *locker) collectLatePages(ctx context.Context, l *fileLock) {
 	lc.mu.Lock()
 	holders, others := map[*node]bool{}, map[*node]bool{}
-	for _, h := range lc.table.handles {
+	for _, h := range lc.table.writableHandles() {
 		holders[h.node] = holders[h.node] || h.mayMapFor(l) || h.node.lockedAs() == l.key.file
 		others[h.node] = others[h.node] || h.outlivedLock && h.reads && !h.mayMapFor(l)
 	}

@@ -390,8 +390,8 @@ func (lc *locker) showNewestToAll(ctx context.Context, n *node) error {
 func (lc *locker) showNewestMapped(ctx context.Context, l *fileLock, holder proc.Thread) error {
 	files := map[*node]proc.FileID{}
 	lc.mu.Lock()
-	for _, h := range lc.table.handles {
-		if n := h.node; h.reads && h.writes && n.hasPages && !n.isNew && n.lockedAs() != l.key.file {
+	for _, h := range lc.table.writableHandles() {
+		if n := h.node; h.reads && n.hasPages && !n.isNew && n.lockedAs() != l.key.file {
 			files[n] = lc.conn.FileID(n.inode())
 		}
 	}

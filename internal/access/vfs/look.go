@@ -18,8 +18,8 @@ func (sv *saver) settleName(ctx context.Context, dir *node, name string) error {
 	sv.mu.Lock()
 	var unsettled []*node
 	if n := dir.children[name]; n != nil {
-		unsettled = slices.DeleteFunc(sv.table.siblings(n), func(s *node) bool { return !s.appendsStuck })
-		if n.appended || n.passedBy.isNews {
+		unsettled = slices.DeleteFunc(sv.table.siblings(n), func(s *node) bool { return s.state != stuck })
+		if n.onlyAppends() || n.passedBy.isNews {
 			unsettled = append(unsettled, n)
 		}
 	}
@@ -38,7 +38,7 @@ func (sv *saver) settle(ctx context.Context, n *node) error {
 	err := n.with(ctx, func() error { // A write may still be making its draft.
 		sv.mu.Lock()
 		d, passed, refused := n.draft, n.passedBy, n.refused
-		hasAppends = n.appended && !refused
+		hasAppends = n.onlyAppends() && !refused
 		n.passedBy.isNews = false
 		sv.mu.Unlock()
 		if d == nil || !passed.isNews || refused || hasAppends || d.lostItsLock() {
@@ -140,7 +140,7 @@ type passing struct {
 
 // hiddenVersion returns the version that n's draft is known to hide, or nil. The caller holds mu.
 func (n *node) hiddenVersion() *client.Info {
-	if n.passedBy.draft != n.draft || n.appended || n.refused {
+	if n.passedBy.draft != n.draft || n.onlyAppends() || n.refused {
 		return nil
 	}
 	return n.passedBy.version
@@ -159,8 +159,7 @@ func (n *node) noteVersion(found *client.Info) {
 func (vs *versions) setAppendsAside(n *node) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	if n.appended && !n.isNew {
-		n.appendsStuck = true
+	if n.setAside() {
 		n.detach()
 	}
 }

@@ -267,7 +267,7 @@ func (ns *namespace) nodeForFile(found *finding, named *node) (best *node, err e
 			bestRank = rank
 		}
 	}
-	if best != nil && best.appended {
+	if best != nil && best.onlyAppends() {
 		best.addName(found.dir, found.name)
 		return nil, errOvertaken // Its appends must be saved before it can show those of others.
 	}
@@ -278,7 +278,7 @@ func (ns *namespace) nodeForFile(found *finding, named *node) (best *node, err e
 func (ns *namespace) rank(n *node, found *finding) int {
 	info := found.info
 	switch {
-	case n.refused, n.appendsStuck, n.stranded, ns.table.isFollowedLog(n), meta.FileType(&n.info) != meta.FileType(info):
+	case n.refused, n.state == stuck, n.stranded, ns.table.isFollowedLog(n), meta.FileType(&n.info) != meta.FileType(info):
 		return 0
 	case n.draft != nil:
 		return 3

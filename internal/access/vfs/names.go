@@ -160,7 +160,7 @@ func (f *FS) Create(in *MakeRequest, name string, out *Entry, opened *Opened) sy
 		n := f.table.add(dir, name, info)
 		dir.beforeCreate = dir.info.ChangeTime
 		dir.created = time.Now()
-		n.draft = f.versions.newDraft(n)
+		n.begin(f.versions.newDraft(n))
 		n.draft.positioned = replaces
 		n.draft.truncated = replaces
 		n.isNew = true

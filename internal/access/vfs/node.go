@@ -54,24 +54,16 @@ type node struct {
 	created      time.Time // the last of them
 	beforeCreate time.Time // its ChangeTime then
 
-	opens            int               // its handles, and the opens that are under way
-	writers, readers int               // the handles that can write, and those that cannot
-	executed         bool              // it was opened by execve, and is still open
-	file             *client.File      // reads the saved version while the node is open
-	draft            *draft            // set while there is something to save; written under both locks
-	unsaved          client.Attr       // attributes to save with the draft
-	isNew            bool              // the draft is of a file that has no entry yet
-	openings         []opening         // who has opened it while it was new
-	refused          bool              // the draft is not shown to new opens: see refuse
-	lateness         lateness          // see lateedit.go
-	lateAfter        uint64            // the size of the history up to which no save makes it late
-	appended         bool              // the draft holds appended bytes, and nothing else
-	appendsStuck     bool              // their save has failed, so lookups get a node without them
-	passedBy         passing           // see look.go
-	ticket           *writeback.Ticket // its last deferred change
-	lastSave         *writeback.Ticket // and the last that had its contents
-	timer            *time.Timer       // will save them
-	checked          time.Time         // when info was last known to be of the newest version
+	opens            int // its handles, and the opens that are under way
+	handles          []uint64
+	writers, readers int          // the handles that can write, and those that cannot
+	executed         bool         // it was opened by execve, and is still open
+	file             *client.File // reads the saved version while the node is open
+	unsavedWork
+	ticket   *writeback.Ticket // its last deferred change
+	lastSave *writeback.Ticket // and the last that had its contents
+	timer    *time.Timer       // will save them
+	checked  time.Time         // when info was last known to be of the newest version
 
 	// dropped has the handles whose writes were given up, and whether each was told.
 	dropped map[uint64]bool
@@ -80,7 +72,6 @@ type node struct {
 
 	// Of a file that is open while other machines append to it.
 	grew       bool // it has followed them
-	endMayMove bool // the draft has only writes that may be appends
 	extended   bool // it has, whether or not a program has seen that
 	lastCall   callState
 	lastCaller uint32 // its thread
@@ -124,6 +115,7 @@ type nodeTable struct {
 	byID           nodeIndex
 	byChosen       nodeIndex // see enrol
 	handles        map[uint64]handle
+	writable       map[uint64]struct{} // those of them that can write
 	kernelNames    kernelNames
 	retries        retries
 	underLocks     map[*node]struct{}      // whose drafts may have been written under a lock
@@ -141,7 +133,7 @@ func newNodeTable(s *shared) *nodeTable {
 		ModTime: now, AccessTime: now, ChangeTime: now,
 	})
 	return &nodeTable{
-		shared: s, nodes: map[uint64]*node{Root: root}, byID: nodeIndex{}, byChosen: nodeIndex{}, handles: map[uint64]handle{},
+		shared: s, nodes: map[uint64]*node{Root: root}, byID: nodeIndex{}, byChosen: nodeIndex{}, handles: map[uint64]handle{}, writable: map[uint64]struct{}{},
 		kernelNames: kernelNames{}, retries: newRetries(), underLocks: map[*node]struct{}{}, orphanedLosses: map[uint64]orphanedLoss{},
 		serial: Root, crowded: make(chan struct{}, 1),
 	}

@@ -62,8 +62,8 @@ func (vs *versions) disturbsReaders(ctx context.Context, n *node, m *merge) bool
 	d := n.draft
 	vs.mu.Lock()
 	var hasReader bool
-	for id, h := range vs.table.handles {
-		hasReader = hasReader || h.node == n && h.reads && !slices.Contains(d.handles, id)
+	for _, id := range n.handles {
+		hasReader = hasReader || vs.table.handles[id].reads && !slices.Contains(d.handles, id)
 	}
 	movesAnyway := d.locked || len(d.holders)+len(d.employers) > 0 || n.missed != 0
 	vs.mu.Unlock()
@@ -104,7 +104,7 @@ func (vs *versions) showUnderDraft(ctx context.Context, n *node, found *client.I
 	hides := func(version *client.Info) bool {
 		vs.mu.Lock()
 		defer vs.mu.Unlock()
-		return n.draft != nil && !n.appended && !n.isNew && !n.refused && n.draft.base.Info().Tree != version.Tree
+		return n.draft != nil && !n.onlyAppends() && !n.isNew && !n.refused && n.draft.base.Info().Tree != version.Tree
 	}
 	if !hides(found) {
 		return nil

@@ -39,8 +39,8 @@ func (sv *saver) publishedWith(n *node) (files []*node) {
 	if !n.info.IsDir() {
 		return append(sv.table.siblings(n), n)
 	}
-	for _, h := range sv.table.handles {
-		if h.writes && !h.appends && h.node.hasFailed() && h.node.isWithin(n) {
+	for _, h := range sv.table.writableHandles() {
+		if !h.appends && h.node.hasFailed() && h.node.isWithin(n) {
 			files = appendNew(files, h.node)
 		}
 	}
@@ -61,7 +61,7 @@ func (sv *saver) publishFile(ctx context.Context, n *node, replaces bool) error 
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	// A log is whole without its last lines, and moving it aside is how room is made for them.
-	if n.appended && !n.isNew && errors.Is(err, client.ErrOverQuota) && (!replaces || n.draft.isRotatedBy(authorOf(ctx).thread)) {
+	if n.onlyAppends() && !n.isNew && errors.Is(err, client.ErrOverQuota) && (!replaces || n.draft.isRotatedBy(authorOf(ctx).thread)) {
 		err = nil
 	}
 	for id, told := range n.dropped {

@@ -121,6 +121,6 @@ func (vs *versions) joinRival(ctx context.Context, n *node) error {
 	}
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	n.appended = !n.isNew && n.draft != nil && !n.draft.positioned
+	n.noteRival()
 	return nil
 }

@@ -324,19 +324,9 @@ func (sv *saver) commit(ctx context.Context, n *node, content *client.Content, a
 
 // dropDraft leaves n with its saved version. The caller holds n's lock and mu.
 func (n *node) dropDraft() {
-	n.draft.discard()
-	n.draft = nil
+	n.end()
 	n.file = nil
-	n.unsaved = client.Attr{}
-	n.isNew = false
-	n.openings = nil
-	n.refused = false
-	n.lateness = onTime
-	n.lateAfter = 0
 	n.inDoubt = nil
-	n.appended = false
-	n.appendsStuck = false
-	n.passedBy = passing{}
 	if n.endLock == nil {
 		n.lastCall = callEnded
 	}
@@ -411,11 +401,9 @@ func (sv *saver) saveNew(ctx context.Context, n *node, write func(at string) cli
 func (sv *saver) endWriting(ctx context.Context) error {
 	written := map[*node]bool{}
 	sv.mu.Lock()
-	for _, h := range sv.table.handles {
-		if h.writes {
-			written[h.node] = true
-			h.node.markPagesStale()
-		}
+	for _, h := range sv.table.writableHandles() {
+		written[h.node] = true
+		h.node.markPagesStale()
 	}
 	sv.mu.Unlock()
 	var errs []error

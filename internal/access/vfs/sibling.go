@@ -125,7 +125,7 @@ func (sv *saver) saveSiblings(ctx context.Context, n *node) error {
 		err := settle(ctx, sibling)
 		go sv.pages.dropStalePages(sibling) // The kernel may have locked a page for this request.
 		sv.mu.Lock()
-		undoesNothing := sibling.appendsStuck && ctx.Err() == nil
+		undoesNothing := sibling.state == stuck && ctx.Err() == nil
 		sv.mu.Unlock()
 		if err != nil && !wasDropped(err) && !undoesNothing {
 			return err

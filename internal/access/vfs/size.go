@@ -140,7 +140,7 @@ func (pc *pageCache) placeWrite(n *node, in *WriteRequest) (placement, error) {
 	pc.mu.Lock()
 	mayBeEnd := offset == n.info.Size || n.kernelSize.allow(offset)
 	// Writes that fill a new file or go on with a rewrite are most of all, and either answer puts them in the same place.
-	extendsOwnWrites := n.draft != nil && offset == n.info.Size && n.info.Size > 0 && !n.appended && !n.endMayMove
+	extendsOwnWrites := n.state == editing && offset == n.info.Size && n.info.Size > 0
 	isAnEnd := offset == n.info.Size || n.kernelSize.mayHave(offset)
 	pc.mu.Unlock()
 	if !mayBeEnd || extendsOwnWrites && !hasFlag {

@@ -21,13 +21,13 @@ func (pc *pageCache) hidesEnd(n *node) bool {
 	switch {
 	case d == nil || n.refused:
 		return false
-	case n.appended:
+	case n.onlyAppends():
 		return true
-	case !n.endMayMove || d.locked || n.opens == 1:
+	case n.state != extending || d.locked || n.opens == 1:
 		return false
 	}
-	for id, h := range pc.table.handles {
-		if h.node == n && h.reads && !slices.Equal(d.handles, []uint64{id}) {
+	for _, id := range n.handles {
+		if pc.table.handles[id].reads && !slices.Equal(d.handles, []uint64{id}) {
 			return true
 		}
 	}
@@ -62,7 +62,7 @@ func (sv *saver) settleEnd(ctx context.Context, n *node, followed bool) error {
 func (pc *pageCache) hideFromNewReader(n *node) {
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
-	if n.hasPages && !n.appended && pc.hidesEnd(n) {
+	if n.hasPages && !n.onlyAppends() && pc.hidesEnd(n) {
 		n.markStale(client.Extent{Start: n.draft.base.Info().Size, End: allPages.End})
 		pc.awaitFreshPages(n)
 	}

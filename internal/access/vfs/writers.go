@@ -124,8 +124,8 @@ func (nt *nodeTable) handlesOf(n *node, by author) (ids []uint64) {
 	if by.handle != 0 {
 		return []uint64{by.handle}
 	}
-	for id, h := range nt.handles {
-		if h.node == n && h.writes && (by.mapped && h.reads || !by.mapped && h.opener == by.thread) {
+	for _, id := range n.handles {
+		if h := nt.handles[id]; h.writes && (by.mapped && h.reads || !by.mapped && h.opener == by.thread) {
 			ids = append(ids, id)
 		}
 	}
@@ -202,7 +202,7 @@ func (sv *saver) restartIfDoomed(n *node, by author) {
 		return
 	}
 	n.draft.discard()
-	n.draft = n.draft.blank(n.draft.base)
+	n.draft = n.draft.blank(n.draft.base) // Its state is set by the change that follows.
 	n.draft.nameless = true
 	n.noteSize(0)
 	n.info.Size = 0
