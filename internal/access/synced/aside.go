@@ -166,6 +166,10 @@ func (r *run) rescue(name string, s *swap) (err error) {
 		r.record.touch(near)
 		return nil
 	}
+	isExcluded := r.Exclude.Match(s.path, false) || r.isExcluded(path.Dir(s.path))
+	if isExcluded && !r.isExcluded(dir) || r.leavesPrivate(s.path, near) {
+		return fmt.Errorf("an edit of %s is kept in %s, since under another name it could reach other readers: move it away", r.local(s.path), r.local(name))
+	}
 	change := changeOf(Conflict, plan.Local, s.path, s.old)
 	if change.Kept, err = r.keepBeside(name, near); err != nil {
 		return fmt.Errorf("an edit of %s is kept in %s: %w", r.local(s.path), r.local(name), err)

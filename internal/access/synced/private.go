@@ -1,12 +1,14 @@
 package synced
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
 	"strings"
 
 	"forkguard.dev/forkguard/internal/access/synced/plan"
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // A local folder does not show who may read it. So a sync stops where it would take a private directory's files
@@ -82,28 +84,62 @@ func (r *run) checkPrivateStays(ctx context.Context, dir *plan.Entry, prefix str
 	return nil
 }
 
-// checkNoneLeavesPrivate fails if a file of a private directory has turned up outside it, as when that is moved aside and another gets its name.
-func (r *run) checkNoneLeavesPrivate(steps []plan.Step) error {
-	arrivals := map[plan.Mark][]string{}
-	for _, s := range steps {
-		now, agreed := s.Entry.Now[plan.Local], s.Entry.Agreed[plan.Local]
-		isSent := s.Op == plan.Copy && s.To == plan.Saved || s.Op == plan.Compare || s.Op == plan.MoveAside
-		if isSent && now.Kind == plan.File && identityOf(now) != identityOf(agreed) {
-			arrivals[identityOf(now)] = append(arrivals[identityOf(now)], s.Path)
-		}
-	}
+// privateDirs yields the paths and the entries of the private directories below the top.
+func (r *run) privateDirs(yield func(string, *plan.Entry) bool) {
 	for dir := range r.record.private {
 		name, isBelow := strings.CutPrefix(dir, strings.TrimSuffix(r.top, "/")+"/")
-		if !isBelow || len(arrivals) == 0 {
-			continue
-		}
 		e := r.record.top
 		for part := range strings.SplitSeq(name, "/") {
 			if e != nil {
 				e = e.Child(part)
 			}
 		}
-		if moved := movedOut(e, name+"/", arrivals); moved != "" {
+		if isBelow && e != nil && !yield(name, e) {
+			return
+		}
+	}
+}
+
+// leavesPrivate reports whether a file would get other readers by going from one path to another.
+func (r *run) leavesPrivate(from, to string) bool {
+	for dir := range r.record.private {
+		if strings.HasPrefix(r.remote(from), dir+"/") && !strings.HasPrefix(r.remote(to), dir+"/") {
+			return true
+		}
+	}
+	return false
+}
+
+// dirID returns the inode of a local directory, or 0. The agreed Mark of a private one has that as its ID.
+func (r *run) dirID(name string) uint64 {
+	info, err := r.root.Lstat(name)
+	if err != nil {
+		return 0
+	}
+	return fileid.StatOf(info).Inode
+}
+
+// notePrivateIDs keeps the IDs that are known, unless checkNoneLeavesPrivate has just found no harm in their change.
+func (r *run) notePrivateIDs(renews bool) {
+	for name, e := range r.privateDirs {
+		agreed := &e.Agreed[plan.Local]
+		if agreed.Kind != plan.Dir || agreed.Mark.ID != 0 && !renews {
+			continue
+		}
+		if id := r.dirID(name); id != agreed.Mark.ID && id != 0 {
+			agreed.Mark.ID, r.record.isDirty = id, true
+		}
+	}
+}
+
+// checkNoneLeavesPrivate fails if a private directory, or a file of one, has turned up elsewhere, as when it is moved aside and another gets its name.
+func (r *run) checkNoneLeavesPrivate(steps []plan.Step) error {
+	if len(r.record.private) == 0 {
+		return nil
+	}
+	arrivals := arrivalsOf(steps)
+	for name, e := range r.privateDirs {
+		if moved := cmp.Or(r.movedDir(name, e, arrivals), movedFile(e, name+"/", arrivals)); moved != "" {
 			return fmt.Errorf("%s has come from %s, which has readers of its own, so nothing was changed: "+
 				"move it back, or out of the folder, or replace it by a copy to let others read it", r.local(moved), r.local(name))
 		}
@@ -111,23 +147,54 @@ func (r *run) checkNoneLeavesPrivate(steps []plan.Step) error {
 	return nil
 }
 
+// arrivals are the paths of the local files that are about to be saved, by their identityOf.
+type arrivals map[plan.Mark][]string
+
+func arrivalsOf(steps []plan.Step) arrivals {
+	all := arrivals{}
+	for _, s := range steps {
+		now, agreed := s.Entry.Now[plan.Local], s.Entry.Agreed[plan.Local]
+		isSent := s.Op == plan.Copy && s.To == plan.Saved || s.Op == plan.Compare || s.Op == plan.MoveAside
+		if isSent && now.Kind == plan.File && identityOf(now) != identityOf(agreed) {
+			all[identityOf(now)] = append(all[identityOf(now)], s.Path)
+		}
+	}
+	return all
+}
+
 // identityOf returns what a local file keeps when it is moved. Its inode alone may be given to the next file.
 func identityOf(s plan.State) plan.Mark {
 	return plan.Mark{ID: s.Mark.ID, Size: s.Mark.Size, ModTime: s.Mark.ModTime}
 }
 
-// movedOut returns a path without the prefix at which a file that was agreed at or below e has arrived, or "".
-func movedOut(e *plan.Entry, prefix string, arrivals map[plan.Mark][]string) string {
-	if e == nil {
+// movedDir returns the path outside itself at which a private directory now holds one of the arrivals, or "".
+func (r *run) movedDir(name string, e *plan.Entry, arrivals arrivals) string {
+	id := e.Agreed[plan.Local].Mark.ID
+	if e.Agreed[plan.Local].Kind != plan.Dir || id == 0 || len(arrivals) == 0 || r.dirID(name) == id {
 		return ""
 	}
+	seen := map[string]bool{".": true}
+	for _, files := range arrivals {
+		for _, file := range files {
+			for dir := path.Dir(file); !seen[dir]; dir = path.Dir(dir) {
+				if seen[dir] = true; !strings.HasPrefix(dir, name+"/") && r.dirID(dir) == id {
+					return dir
+				}
+			}
+		}
+	}
+	return ""
+}
+
+// movedFile returns a path without the prefix at which a file that was agreed at or below e has arrived, or "".
+func movedFile(e *plan.Entry, prefix string, arrivals arrivals) string {
 	for _, name := range arrivals[identityOf(e.Agreed[plan.Local])] {
 		if e.Agreed[plan.Local].Kind == plan.File && !strings.HasPrefix(name, prefix) {
 			return name
 		}
 	}
 	for _, child := range e.Children {
-		if name := movedOut(child, prefix, arrivals); name != "" {
+		if name := movedFile(child, prefix, arrivals); name != "" {
 			return name
 		}
 	}

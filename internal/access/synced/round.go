@@ -56,11 +56,12 @@ func (e raced) Unwrap() error { return e.error }
 
 // carryOut removes last, unless a name is needed. So a file that was moved is at its new place before it leaves the old one.
 func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
-	if len(steps) == 0 {
-		return nil
-	}
 	if err := r.checkNoneLeavesPrivate(steps); err != nil {
 		return err
+	}
+	r.notePrivateIDs(true)
+	if len(steps) == 0 {
+		return nil
 	}
 	if slices.ContainsFunc(steps, func(s plan.Step) bool { return s.Op == plan.Remove && s.To == plan.Local }) {
 		if err := r.askIfSameTop(ctx); err != nil { // A listing that the home has lost is fetched by its path.
@@ -98,6 +99,7 @@ func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
 		return nil
 	}
 	err := r.onDisk(func() error {
+		r.notePrivateIDs(false)
 		err := r.record.save()
 		if err == nil && r.checkAlarm() == nil && r.sweep() {
 			r.hasMoved = true

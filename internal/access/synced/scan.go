@@ -219,7 +219,8 @@ func (r *run) enterFile(e *plan.Entry, prefix string, info fs.FileInfo) {
 // fileState describes a local file but for its Sum. A local Mark has the Flag if a later change may leave it as it is.
 func fileState(info fs.FileInfo) plan.State {
 	stat := fileid.StatOf(info)
-	mark := plan.Mark{ID: stat.Inode, Size: info.Size(), ModTime: info.ModTime().UnixNano(), ChangeTime: stat.ChangeTime}
+	modTime := info.ModTime().Sub(time.Unix(0, 0)) // which stops at 2262, where UnixNano would wrap around
+	mark := plan.Mark{ID: stat.Inode, Size: info.Size(), ModTime: int64(modTime), ChangeTime: stat.ChangeTime}
 	return plan.State{Kind: plan.File, Mode: info.Mode().Perm(), Mark: mark}
 }
 

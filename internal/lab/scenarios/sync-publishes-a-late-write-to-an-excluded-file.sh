@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A program has two files open that a sync has taken away: one from a private directory, which Alice then removes and excludes, and one
 # that she excludes. What it writes later comes back under other names, and must not reach Bob.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 as alice mkdir -p /team/keys && as alice rule set /team/keys --readers alice >/dev/null || exit 2
 echo secret | as alice put - /team/keys/log && echo one | as alice put - /team/.env && as alice sync $T/folder /team || exit 2
