@@ -73,6 +73,12 @@ func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, po
 		defer saying.Unlock()
 		a.say("forkguard: %v", err)
 	}
+	options.Before = func(ctx context.Context, removes bool) error {
+		if err := a.awaitMount(ctx); err != nil || !removes {
+			return err
+		}
+		return a.checkNoLoss(ctx, c)
+	}
 	g := gateway.New(c, top, options)
 	err = server.Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer a.move.holdOff()()

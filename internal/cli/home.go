@@ -146,15 +146,28 @@ func (a *app) afterDeferred(do job) job {
 			}
 			return do(holders.Fenced(ctx, a.home), c)
 		}
-		err := (*host).Drain(ctx)
-		if err != nil && ctx.Err() != nil {
-			err = client.ErrNoAnswer
-		}
-		if err != nil {
-			return fmt.Errorf("%w: the mount has changes to save first", err)
+		if err := a.awaitMount(ctx); err != nil {
+			return err
 		}
 		return do((*host).Fenced(ctx), c)
 	}
+}
+
+// awaitMount waits for what a running mount of this home has deferred so far. The servers recall no lease
+// for its own device, so a command that stays must call this before each piece of its work.
+func (a *app) awaitMount(ctx context.Context) error {
+	host := a.mounted.Load()
+	if host == nil {
+		return nil
+	}
+	err := (*host).Drain(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = client.ErrNoAnswer
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the mount has changes to save first", err)
+	}
+	return nil
 }
 
 func (a *app) relay(ctx context.Context, visit *cmdproxy.Visit) error {

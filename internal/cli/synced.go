@@ -112,6 +112,10 @@ func (s *syncCommand) once(ctx context.Context, c *client.Client, o transfer.Obs
 		defer mu.Unlock()
 		changes = append(changes, change)
 	}
+	options.MayRemove = func(ctx context.Context) error { return s.checkNoLoss(ctx, c) }
+	if err := s.awaitMount(ctx); err != nil {
+		return nil, err
+	}
 	err = synced.Run(ctx, c, s.dir, s.path, options)
 	if errors.Is(err, synced.ErrMissing) {
 		err = advisedError{err, []string{"Mount its disk, move it back or finish restoring it, and sync again. To start over, which deletes nothing, give --anew."}}

@@ -38,6 +38,8 @@ type Options struct {
 	Patience time.Duration
 	// Warn, unless nil, is told of each request that has failed for no fault of its own.
 	Warn func(error)
+	// Before, unless nil, is called before a request looks at the tree, and can fail it.
+	Before func(ctx context.Context, removes bool) error
 }
 
 // A Gateway serves one directory. It admits every request, so it needs a guard such as package localhttp.
@@ -76,14 +78,25 @@ func (g *Gateway) Serve(w http.ResponseWriter, r *http.Request, prefix string) {
 	case r.Method == "OPTIONS" && !g.Writable:
 		w.Header().Set("Allow", g.allowed())
 		w.Header().Set("DAV", "1") // With no locks, a file manager knows that it cannot write.
-	case r.Method == "GET" || r.Method == "HEAD":
-		err = x.get(w, name)
 	default:
-		err = x.dav(w, name)
+		err = x.answer(w, name)
 	}
 	if err != nil {
 		x.refuse(w, err)
 	}
+}
+
+func (x *exchange) answer(w http.ResponseWriter, name string) error {
+	method := x.request.Method
+	if x.Before != nil {
+		if err := x.Before(x.ctx, method == "DELETE" || method == "MOVE" || method == "COPY"); err != nil { // A COPY removes its destination.
+			return err
+		}
+	}
+	if method == "GET" || method == "HEAD" {
+		return x.get(w, name)
+	}
+	return x.dav(w, name)
 }
 
 func (g *Gateway) allowed() string {

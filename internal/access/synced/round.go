@@ -19,7 +19,8 @@ import (
 // A round carries out one plan.
 type round struct {
 	*run
-	hasSaved bool // an update was sent
+	hasSaved  bool         // an update was sent
+	mayRemove func() error // asks MayRemove once
 	// originals are the late removals of saved files, by the sum that each had here.
 	originals map[[32]byte][]*plan.Step
 
@@ -68,6 +69,7 @@ func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
 			return err
 		}
 	}
+	r.mayRemove = sync.OnceValue(func() error { return r.MayRemove(ctx) })
 	var early, makes, late [2][]*plan.Step
 	for i := range steps {
 		switch s := &steps[i]; {

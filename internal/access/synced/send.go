@@ -65,6 +65,11 @@ func (r *round) edit(ctx context.Context, s *plan.Step) (edit, error) {
 	if err := r.client.MayWrite(ctx, name); err != nil { // or it would be uploaded for nothing
 		return edit{}, err
 	}
+	if s.Op == plan.Remove {
+		if err := r.mayRemove(); err != nil {
+			return edit{}, err
+		}
+	}
 	switch {
 	case s.Op == plan.Mkdir:
 		attr := client.Attr{Mode: transfer.SavedMode(s.Entry.Now[plan.Local].Mode)}

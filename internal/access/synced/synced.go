@@ -55,6 +55,8 @@ type Options struct {
 	// Both are called from many goroutines.
 	Report func(Change)
 	Say    func(text string)
+	// MayRemove, unless nil, is asked before any saved entry is removed. Its error leaves them all out.
+	MayRemove func(context.Context) error
 
 	// reached is called before each act after which a kill would leave something else behind.
 	reached func(point string)
@@ -111,6 +113,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.Say == nil {
 		o.Say = func(string) {}
+	}
+	if o.MayRemove == nil {
+		o.MayRemove = func(context.Context) error { return nil }
 	}
 	if o.reached == nil {
 		o.reached = func(string) {}

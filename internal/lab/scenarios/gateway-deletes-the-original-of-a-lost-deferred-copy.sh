@@ -1,7 +1,6 @@
 #!/bin/bash
 # A --writeback mount's deferred copy is refused. Like "rm", a DELETE at a gateway on that home must not remove the original.
 # CONTROL=1 tries "rm".
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 head -c 200K /dev/urandom >$T/f
 as alice mkdir /q && as alice quota set --bytes 100KB /q && as alice put $T/f /old/f || exit 2

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A gateway runs on the home of Alice's --writeback mount. Like Bob's, it must serve each file that she has just closed,
 # and its PUT must replace that file. CONTROL=1: it is Bob's.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 as alice mkdir /d || exit 2
 mount_as alice --writeback

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A --writeback mount's deferred copy is refused. Like "put --delete", a sync on that home must not remove the original.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 head -c 200K /dev/urandom >$T/f
 as alice mkdir /q && as alice quota set --bytes 100KB /q && as alice put $T/f /old/f && as alice sync $T/folder /old || exit 2
