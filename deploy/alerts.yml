@@ -1,5 +1,5 @@
-# Prometheus alert rules. Scrape nodes as job "forkguard-node" and clients as
-# job "forkguard-client". docs/operating.md has a runbook for each alert.
+# Prometheus alert rules. Scrape nodes as job "forkguard-node", listeners as "forkguard-listener"
+# and other clients as "forkguard-client". docs/operating.md has a runbook for each alert.
 groups:
   - name: forkguard-clients
     rules:
@@ -19,6 +19,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has updates that get no answer"
+      - alert: ForkguardListenerDown
+        expr: up{job="forkguard-listener"} == 0 or forkguard_client_connected{job="forkguard-listener"} == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} finds no forks and countersigns no jobs"
 
   - name: forkguard-nodes
     rules:
@@ -105,3 +111,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot free expired data"
+      - alert: ForkguardBackupOld
+        expr: time() - max by (job) (max_over_time(forkguard_node_backup_timestamp_seconds[2d])) > 2 * 86400
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: No whole backup has been made for two days

@@ -55,3 +55,27 @@ tests:
         eval_time: 450m
         exp_samples:
           - {labels: '{alertname="ForkguardNotCounting"}', value: 1}
+  # One listener dies, and another loses the servers.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="forkguard-listener",instance="a"}', values: 1x9 0x10}
+      - {series: 'up{job="forkguard-listener",instance="b"}', values: 1x20}
+      - {series: 'forkguard_client_connected{job="forkguard-listener",instance="b"}', values: 1x9 0x10}
+      - {series: 'forkguard_client_connected{job="forkguard-client",instance="idle"}', values: 0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ForkguardListenerDown"}', value: 2}
+  # One node makes a backup on the second day, and then goes away.
+  - interval: 4m
+    input_series:
+      - {series: 'forkguard_node_backup_timestamp_seconds{job="forkguard-node",instance="a"}', values: 0x360 86400x10}
+      - {series: 'forkguard_node_backup_timestamp_seconds{job="forkguard-node",instance="b"}', values: 0x1300}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 71h, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80h
+        exp_samples:
+          - {labels: '{alertname="ForkguardBackupOld"}', value: 1}

@@ -20,7 +20,17 @@ func init() {
 }
 
 func newNodeBackup(a *app) *cobra.Command {
-	return a.backupCommand((*serve.Config).Backup, &cobra.Command{
+	backUp := func(c *serve.Config, ctx context.Context, dir string, progress func(int64)) (backup.Summary, error) {
+		summary, err := c.Backup(ctx, dir, progress)
+		if err != nil {
+			return summary, err
+		}
+		if err := c.NoteBackup(summary); err != nil {
+			a.say("forkguard: warning: the backup is made, but the node's metrics will not show it: %v", err)
+		}
+		return summary, nil
+	}
+	return a.backupCommand(backUp, &cobra.Command{
 		Use:   "backup DIR BACKUP",
 		Short: "Copy the whole running cluster into a folder",
 		Long: `Copy all of the cluster that the node in DIR belongs to into the folder BACKUP,

@@ -21,10 +21,10 @@ import (
 )
 
 // Node adds a node's /metrics, /healthz, /readyz and /debug/pprof to mux.
-func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
+func Node(mux *http.ServeMux, n *node.Node, dataDir, backupStamp string) {
 	handle(mux, collector{"forkguard_node_", func() []metric {
 		stats := n.Stats()
-		return slices.Concat(nodeMetrics(stats, dataDir), diskMetrics(stats.Blocks.Disks), countMetrics(n.Frontend().Census.Latest()), workMetrics())
+		return slices.Concat(nodeMetrics(stats, dataDir), diskMetrics(stats.Blocks.Disks), countMetrics(n.Frontend().Census.Latest()), backupMetrics(backupStamp), workMetrics())
 	}},
 		func() bool { return !n.Stats().Log.Stopped },
 		func(context.Context) error {

@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/server/rebuild"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // A task is what a backup, a restore and a rebuild need of one node's folder.
@@ -49,6 +51,17 @@ func (c *Config) Backup(ctx context.Context, dir string, progress func(int64)) (
 		return backup.Summary{}, err
 	}
 	return t.Make(ctx, withoutRemoved(t.folder.Nodes()))
+}
+
+// backupStamp names the file whose time is that of the last whole backup.
+func backupStamp(keyFile string) string { return filepath.Join(filepath.Dir(keyFile), "backed-up") }
+
+// NoteBackup has the node's metrics show a backup that has just ended, unless that lacks something.
+func (c *Config) NoteBackup(s backup.Summary) error {
+	if s.Lacks != "" || s.Missing > 0 {
+		return nil
+	}
+	return durable.WriteFile(backupStamp(c.path("key")), nil)
 }
 
 // Restore makes this node's data from the backup in dir, for a cluster whose other nodes do the same.

@@ -71,7 +71,7 @@ func Node(ctx context.Context, config node.Config, mux *http.ServeMux) error {
 
 // Started is Node for one that the caller has started.
 func Started(ctx context.Context, running *node.Node, config node.Config, mux *http.ServeMux) (err error) {
-	monitor.Node(mux, running, config.DataDir)
+	monitor.Node(mux, running, config.DataDir, backupStamp(config.KeyFile))
 	config.Logger.Info("serving", "addr", config.Listener.Addr().String())
 	select {
 	case <-ctx.Done():
