@@ -43,3 +43,4 @@ Independent reviews of the code and the tests, and records of checks against the
 - [Deleted tests and their successors](deleted-tests-and-their-successors.md)
 - [The model of contents was relaxed](the-model-of-contents-was-relaxed.md)
 - [A review of the tests that changed after 2f4f95cf](reviewing-the-tests-that-changed-after-2f4f95cf.md): an upload that a longer retention made void, and a limit that is an open bug again.
+- [Trying the new features in pairs](trying-features-in-pairs.md): guards for short commands, which the gateway and `sync` outlast, and one disk that counted as two.
