@@ -177,7 +177,9 @@ func TestLargeVersionsDoNotWaitBehindSmallOnes(t *testing.T) {
 		var w merkle.Walk
 		w.Record()
 		defer w.Release()
-		v, _ = f.Commit(&w, [2]*merkle.Node{w.Set(v.Roots[0], format.Tag{}, merkle.Leaf(format.Tag{}, make([]byte, bytes))), v.Roots[1]}, 1)
+		next, finish := f.Commit(&w, [2]*merkle.Node{w.Set(v.Roots[0], format.Tag{}, merkle.Leaf(format.Tag{}, make([]byte, bytes))), v.Roots[1]}, 1)
+		finish()
+		v = next
 	}
 	for range 5000 {
 		write(1)
