@@ -26,6 +26,18 @@ The state that must decide is the one just before the read's ticket. The ticket'
 | When the ticket is ordered, for every read | Every read's search would run under the frontend's mutex, on the way of every epoch |
 | **On arrival, and again at the ticket if a lease was granted in between, or a silent one was met** | Chosen. The second search is rare, and is charged to its user |
 
+## Updates that only look
+
+**Problem.** An independent test found that `rm` of a deferred file failed with "no such file", and that `mkdir -p` succeeded on a directory whose removal was deferred. Only an update that changed something met leases.
+
+| option | |
+| --- | --- |
+| The node keeps such an update back, as it declines a read | It cannot know that an update will be refused, and a node that lags knows of no lease |
+| The client reads the paths after a refusal, and tries again | Every refusal would cost a read wherever anybody holds anything, and the second try would come after the device's later updates |
+| **Applying gives Leased** | Chosen. It holds whichever node is asked, and devices already repeat such an update in its order. It needs version 10 of the rules |
+
+Looking breaks no lease. So while a dead holder's lease is left in the tree, a new device can wait a term for each such update, until somebody writes there.
+
 ## The third sync
 
 **Problem.** The queue synced its log before each update, to record which changes that had. Otherwise a power cut would have them sent twice, and an append arrive twice.

@@ -238,15 +238,16 @@ func HashGrants(grants []Grant) Hash {
 // Versions of the rules of apply. This code follows each of them, as the policy says.
 const (
 	ApplyFirst         = 1
-	ApplyConfinedLinks = 2 // no rename takes a hard link under another rule
-	ApplySignedPaths   = 3 // a protected directory's link signs its path
-	ApplyCharter       = 4 // nodes, administrators and generations come from a charter
-	ApplyZones         = 5 // nodes can have zones, and rules can be scratch
-	ApplyTokens        = 6 // users can make tokens, and jobs work under them
-	ApplyBars          = 7 // a purge bars its roots first, and a job may do only what its token's maker may
-	ApplyLeavers       = 8 // keys can have a break, by which a directory with entries becomes a zone, and new names new tags
-	ApplySegments      = 9 // contents can be in segments
-	ApplyVersion       = ApplySegments
+	ApplyConfinedLinks = 2  // no rename takes a hard link under another rule
+	ApplySignedPaths   = 3  // a protected directory's link signs its path
+	ApplyCharter       = 4  // nodes, administrators and generations come from a charter
+	ApplyZones         = 5  // nodes can have zones, and rules can be scratch
+	ApplyTokens        = 6  // users can make tokens, and jobs work under them
+	ApplyBars          = 7  // a purge bars its roots first, and a job may do only what its token's maker may
+	ApplyLeavers       = 8  // keys can have a break, by which a directory with entries becomes a zone, and new names new tags
+	ApplySegments      = 9  // contents can be in segments
+	ApplyRecalls       = 10 // an update waits for the exclusive leases on all that it looks at
+	ApplyVersion       = ApplyRecalls
 )
 
 // Settings are the policy's single values.

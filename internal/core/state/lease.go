@@ -86,38 +86,21 @@ func (x *search) change(c *format.Change) {
 	}
 }
 
-// LeasesHiding returns the exclusive leases of other devices under which changes may be deferred that a query would show.
-// Only nodes use it, and no result depends on it.
-func (s *State) LeasesHiding(w *merkle.Walk, asker format.DeviceID, q *format.Query) []BlockingHold {
-	index := w.Get(s.Registry, indexTags[format.ExclusiveLease])
-	if index == nil || q.Kind != format.Stat && q.Kind != format.List && q.Kind != format.Subtree {
-		return nil
-	}
-	x := search{State: s, walk: w, by: &format.Structure{Device: asker}, budget: newBudget(w), limit: w.Cost() + MaxCost}
-	dir := index
-	for i := 0; dir != nil && i < len(q.Path); i++ {
-		x.leasesIn(dir, false)
-		dir = w.Get(dir.Children(), q.Path[i])
-	}
-	if dir != nil {
-		x.leasesIn(dir, q.Kind == format.Subtree)
-	}
-	return slices.DeleteFunc(x.found, func(h BlockingHold) bool { return h.Device == asker })
-}
-
 // leases finds those of a kind that are above, at or below a path.
 func (x *search) leases(kind format.HoldKind, path format.Path) {
-	dir := x.indexes[kind]
-	for _, tag := range path {
-		if dir == nil {
-			return
-		}
-		x.leasesIn(dir, false)
-		x.unbudgeted(func() { dir = x.walk.Get(dir.Children(), tag) })
-	}
-	if dir != nil {
+	if dir := x.leasesAbove(kind, path); dir != nil {
 		x.leasesIn(dir, true)
 	}
+}
+
+// leasesAbove finds those, and returns the path's own directory in the index, or nil.
+func (x *search) leasesAbove(kind format.HoldKind, path format.Path) *merkle.Node {
+	dir := x.indexes[kind]
+	for i := 0; dir != nil && i < len(path); i++ {
+		x.leasesIn(dir, false)
+		x.unbudgeted(func() { dir = x.walk.Get(dir.Children(), path[i]) })
+	}
+	return dir
 }
 
 // A visit is a directory of an index that a search has been through.

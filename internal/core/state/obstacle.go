@@ -46,7 +46,9 @@ func (s *State) BlockingHolds(w *merkle.Walk, by *format.Structure) []BlockingHo
 		}
 	}
 	linked := s.LinkedNames(w, by)
-	return s.search(w, by, linked, newBudget(w), w.Cost()+MaxCost).found
+	x := s.search(w, by, linked, newBudget(w), w.Cost()+MaxCost)
+	x.lookedAt(false)
+	return x.found
 }
 
 // search is also given the names of linked files that an update rewrites.

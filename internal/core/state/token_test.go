@@ -14,6 +14,10 @@ import (
 
 var presentTeam = fx.NewPresentTeam(0, 1, 2)
 
+func newPresentWorld(t *testing.T) *world {
+	return &world{&state.State{Policy: presentTeam.Policy}, t, state.Genesis(presentTeam.Policy)}
+}
+
 const expiry = 1000
 
 func tokenFor(name, dir string) format.TokenGrant {
@@ -22,7 +26,7 @@ func tokenFor(name, dir string) format.TokenGrant {
 
 // tokenWorld returns a world in which user 1 has made a token for build/out, and a job of that token.
 func tokenWorld(t *testing.T) (*world, *format.Job) {
-	w := &world{&state.State{Policy: presentTeam.Policy}, t, state.Genesis(presentTeam.Policy)}
+	w := newPresentWorld(t)
 	w.expect(format.OK, w.update(0, mkdir("build"), mkdir("build/out"), fx.Write("build/source", 1)))
 	return w, w.jobOf(tokenFor("ci", "build/out"))
 }

@@ -2,7 +2,6 @@
 # Alice's --writeback mount has deferred a new file and two removals, and stalls for well under a lease's term. Bob's commands would
 # change nothing in the saved tree, but must act on hers: "rm" finds the file, "put --exclusive" gets the name, and "mkdir -p" makes the directory.
 # CONTROL=1: he lists the directory first.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 as alice mkdir -p /d/build && echo held | as alice put - /d/lock && as bob ls /d >/dev/null || exit 2
 mount_as alice --writeback

@@ -300,7 +300,7 @@ func (l *leases) mustWaitForHolders(s *session, structure *format.Structure, now
 }
 
 // recallsAt reports whether a structure recalls the leases in its way, and gives a
-// path that it writes.
+// path that it writes, or else one that it checks.
 func recallsAt(s *format.Structure) (format.Path, bool) {
 	if s.Renewal != nil && s.Renewal.Acquire != nil {
 		return s.Renewal.Acquire.Path, takesExclusiveLease(s)
@@ -309,6 +309,9 @@ func recallsAt(s *format.Structure) (format.Path, bool) {
 		if c.Action != format.Check {
 			return c.Path, true
 		}
+	}
+	if len(s.Update.Changes) > 0 {
+		return s.Update.Changes[0].Path, true
 	}
 	return nil, false
 }

@@ -76,9 +76,9 @@ func Integer(n *uint64) codec.Value { return codec.Func(func(c *codec.Coder) { c
 // that an older program cannot decode, or its log amendments that such a program would refuse. So each version of apply needs its own.
 // Version 7 adds the records of pins. An epoch from before has none, so nothing is rewritten.
 // Version 8 may hold tokens and the structures of jobs, version 9 epochs of format.ApplyBars, version 10 those of format.ApplyLeavers,
-// and version 11 those of format.ApplySegments.
+// version 11 those of format.ApplySegments, and version 12 those of format.ApplyRecalls.
 const (
-	Version       = 11
+	Version       = 12
 	OldestVersion = 2
 )
 
