@@ -43,6 +43,8 @@ type leadership struct {
 	from  uint64 // on the leader, the index of its first entry
 	moved int    // on the leader, the last tick at which it committed an entry, or had none to commit
 
+	watch leaderWatch // on another voter
+
 	changed       int // on the leader, the tick at which it last proposed a change of voters
 	handOvers     int // on a draining leader, how often it has tried to hand over
 	handOverAfter int // the tick before which it does not try again
@@ -426,5 +428,9 @@ func (l *Log) tick() {
 		l.forgetLeader()
 	case l.source != nil:
 		l.watchFeed()
+	case l.leader.watch.suspects(l.ticks-l.leader.heard, l.entries.last().index):
+		l.cfg.Logger.Warn("the leader has fallen silent", "node", l.leader.id)
+		l.forgetLeader()
+		l.replaceLeader(l.leader.id)
 	}
 }

@@ -33,3 +33,64 @@ func TestAKilledLeaderIsReplacedInOneElection(t *testing.T) {
 		}
 	}
 }
+
+// beginSteady returns the leader of a cluster that has been busy for long enough to be watched.
+func (s *simulation) beginSteady() *simNode {
+	s.config.Keep = 1 << 30
+	leader, _ := s.beginFast(oneOf(s, 3, 5))
+	s.loadGap = 5 * time.Millisecond
+	s.sleep(s.between(3200*time.Millisecond, 4200*time.Millisecond))
+	return leader
+}
+
+func TestASteadyLeaderThatFallsSilentIsReplacedBeforeAnyTimeout(t *testing.T) {
+	silences := map[string]func(*simulation, *simNode){
+		"paused":  (*simulation).pause,
+		"cut off": func(s *simulation, n *simNode) { s.isolate(n) },
+	}
+	for name, silence := range silences {
+		t.Run(name, func(t *testing.T) {
+			simulateSeeds(t, 5, func(s *simulation) {
+				leader := s.beginSteady()
+				silenced, term := s.now, leader.status().Term
+				silence(s, leader)
+				s.untilLog(s.except(leader)[0], 5*time.Second, func(l *Log) bool { return l.entries.at(l.hard.commit).term > term })
+				if took := s.now - silenced; took >= 250*time.Millisecond {
+					s.fail("no progress", "a new leader took %v", took)
+				}
+				s.over = true
+			})
+		})
+	}
+}
+
+func TestOneVoterThatSuspectsTheLeaderDoesNotDeposeIt(t *testing.T) {
+	simulateSeeds(t, 5, func(s *simulation) {
+		leader := s.beginSteady()
+		term := leader.status().Term
+		s.cut([]*simNode{leader}, s.except(leader)[:1])
+		s.sleep(time.Second)
+		if now := leader.status(); now.Term != term || !now.Ready {
+			s.fail("no progress", "the leader of term %d now has %+v", term, now)
+		}
+		s.over = true
+	})
+}
+
+func TestLeadersThatOftenStallAreLeftToTheTimeout(t *testing.T) {
+	simulateSeeds(t, 3, func(s *simulation) {
+		first := s.beginSteady()
+		term := first.status().Term
+		for range 8 {
+			leader := s.leader()
+			s.pause(leader)
+			s.sleep(200 * time.Millisecond)
+			s.resume(leader)
+			s.sleep(time.Second)
+		}
+		if elections := first.status().Term - term; elections > 1 {
+			s.fail("no progress", "there were %d elections", elections)
+		}
+		s.over = true
+	})
+}
