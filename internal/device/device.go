@@ -104,7 +104,7 @@ func Open(c Config) (*Device, error) {
 	if c.Stats == nil {
 		c.Stats = new(Stats)
 	}
-	c.Window = min(cmp.Or(c.Window, 64), wire.MaxWindow-8)
+	c.Window = min(cmp.Or(c.Window, largestWindow), largestWindow)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Clock == nil {
 		c.Clock = time.Now
