@@ -26,10 +26,15 @@ func (se *session) candidates(nodes []format.Node) []candidate {
 	if !mayPassOver {
 		return []candidate{{Node: se.nodeAt(nodes, se.node)}}
 	}
-	failed := se.nodeAt(nodes, se.node+len(nodes)-1)
+	return se.candidatesAfter(nodes, se.node+len(nodes)-1)
+}
+
+// candidatesAfter returns those that follow the turn of a node that has failed, with other zones first.
+func (se *session) candidatesAfter(nodes []format.Node, turn int) []candidate {
+	failed := se.nodeAt(nodes, turn)
 	var elsewhere, sameZone []candidate
 	for ahead := range min(maxDials, len(nodes)-1) {
-		c := candidate{se.nodeAt(nodes, se.node+ahead), ahead}
+		c := candidate{se.nodeAt(nodes, turn+1+ahead), ahead}
 		if c.SharesZone(&failed) {
 			sameZone = append(sameZone, c)
 		} else {

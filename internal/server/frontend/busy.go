@@ -71,7 +71,7 @@ func (s *session) awaitUnsent(size int) error {
 		select {
 		case <-s.ctx.Done():
 			return s.ctx.Err()
-		case <-time.After(heartbeatEvery):
+		case <-time.After(wire.HeartbeatEvery):
 		}
 	}
 	return nil

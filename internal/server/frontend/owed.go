@@ -144,7 +144,7 @@ func (o *owed) tick(now time.Time) (isListed, needsHeartbeat bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.isListed = !o.isIdle()
-	if needsHeartbeat = o.isListed && now.Sub(o.lastSent) > heartbeatEvery; needsHeartbeat {
+	if needsHeartbeat = o.isListed && now.Sub(o.lastSent) > wire.HeartbeatEvery; needsHeartbeat {
 		o.lastSent = now
 	}
 	return o.isListed, needsHeartbeat

@@ -43,7 +43,7 @@ func (s *session) awaitRebuildPermit(queue *semaphore.Weighted) (over func()) {
 	ctx, stop := context.WithCancel(s.ctx)
 	s.workers.Go(func() {
 		defer stop()
-		for tick, needed := time.Tick(heartbeatEvery), true; needed; {
+		for tick, needed := time.Tick(wire.HeartbeatEvery), true; needed; {
 			select {
 			case <-tick:
 			case <-ctx.Done():
@@ -102,7 +102,7 @@ func (t *archivePermit) userQueue() *semaphore.Weighted {
 // Reading would not: a connection that is full of calls is not read.
 func (t *archivePermit) sendHeartbeats() {
 	defer t.stop()
-	for tick := time.Tick(heartbeatEvery); ; {
+	for tick := time.Tick(wire.HeartbeatEvery); ; {
 		select {
 		case <-t.ctx.Done():
 			return

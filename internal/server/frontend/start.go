@@ -15,6 +15,8 @@ const (
 	keepClientsFor = 6 * time.Second
 	// The backlogs fall unevenly on the nodes. So one that has kept a crowd waiting does not count as slow for this long.
 	settleFor = 10 * time.Second
+	// The clients of a lost leader come while its successor is elected. So they wait at any node that was ready this long ago.
+	quickElection = 150 * time.Millisecond
 )
 
 // A start is that of this frontend. Its mutex guards it.
@@ -23,14 +25,14 @@ type start struct {
 	kept int // sessions that have waited for it
 }
 
-// awaitReady reports whether the node is ready. It waits for that if the cluster is starting.
+// awaitReady reports whether the node is ready. It waits for that if the cluster is starting, or electing a leader.
 func (s *session) awaitReady() bool {
 	f := s.frontend
 	for ticks := 0; !f.Log.Status().Ready; ticks++ {
 		if !f.keepsWaiting(ticks == 0) {
 			return false
 		}
-		if ticks%int(heartbeatEvery/tickEvery) == 0 && s.conn.Send(wire.KindHeartbeat, wire.Nothing) != nil {
+		if ticks%int(wire.HeartbeatEvery/tickEvery) == 0 && s.conn.Send(wire.KindHeartbeat, wire.Nothing) != nil {
 			return false
 		}
 		select {
@@ -45,6 +47,9 @@ func (s *session) awaitReady() bool {
 func (f *Frontend) keepsWaiting(isNew bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if time.Since(f.lastReady) < quickElection {
+		return true
+	}
 	nodes := 0
 	for _, n := range f.tip.State.Policy.Nodes {
 		if n.State != format.NodeRemoved {
