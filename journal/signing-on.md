@@ -21,7 +21,6 @@ Now that code arrives at a path that `login` does not expect.
 
 **A group says who may sign on.** A leaver and a person who has revoked her only laptop both have no device. A record of the service's own revocations seemed to tell them apart, but `revoke bob` after such a revocation
 changes no device. It does end all groups, in the same signed step. So membership of `signon` is the mark, and `group add` is how an administrator lets an older user in.
-A crash between enrolling a newcomer and adding her leaves her outside the group. That fails safely, and `user sync` names her if she leaves.
 
 **Accounts are bound both ways, in the file system.** By name alone, the next holder of an address becomes the last. By subject alone, a leaver's account becomes whoever gets his name.
 The record is in a private directory, so it outlasts the service's disk. A protected one would have ended leases on the root, and stops only servers and two users who also control an account with the right address.
@@ -34,6 +33,8 @@ Its limit is ten people and not a share, since 5% of 4,000 would pass a file tha
 ## What was wrong
 
 - The age of a session seemed a standard thing to demand. The first real provider, glewlwyd 2.7, sends an `auth_time` of 0 in the code flow. Hence `old-sessions`.
+- A crash between enrolling a newcomer and adding her to the group seemed to fail safely. An independent review saw that `user sync` would then never revoke her. A file now names her until both steps are done.
+- The same review kept three leavers in: one whose user has a capital, one in a second column of status, and one under a heading where "true" means gone. It no longer guesses what a yes means.
 
 ## What stands in the way
 

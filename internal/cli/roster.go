@@ -71,6 +71,7 @@ something, or more than a fifth of a small team, it changes nothing without --ma
 	flags.StringVar(&f.UserColumn, "user-column", "", "the `heading` of the names or addresses, if it is an unusual one")
 	flags.StringVar(&f.GroupsColumn, "groups-column", "", "the `heading` of the groups, if it is an unusual one")
 	flags.StringVar(&f.StatusColumn, "status-column", "", "the `heading` that says who is active, if it is an unusual one")
+	flags.StringSliceVar(&f.LeaverStatus, "leaver-status", nil, "the `values` in that column that mean a leaver, if they are unusual ones")
 	flags.IntVar(&f.maxRemovals, "max-removals", 0, "let this `number` of people be revoked or lose a group")
 	flags.BoolVarP(&f.dryRun, "dry-run", "n", false, "list the changes, and make none")
 	flags.BoolVar(&f.asJSON, "json", false, "print an object on each line")
@@ -78,6 +79,9 @@ something, or more than a fifth of a small team, it changes nothing without --ma
 }
 
 func (a *app) sayLeftAlone(people *roster.Roster, plan *roster.Plan, groups []string) {
+	if people.Nameless > 0 {
+		a.say("It passes over %s with an empty name.", count(people.Nameless, "row"))
+	}
 	named := people.Groups()
 	if len(groups) == 0 && len(named) > 0 {
 		a.say("No group is changed until you name it with --groups. The file has: %s.", someOf(named))

@@ -44,17 +44,20 @@ func (r *Roster) Plan(policy *client.Policy, groups []string) (*Plan, error) {
 	if err := r.checkGroups(groups); err != nil {
 		return nil, err
 	}
+	people, err := r.match(policy.Users)
+	if err != nil {
+		return nil, err
+	}
 	p := new(Plan)
 	removed, added := map[string][]string{}, map[string][]string{}
 	governed := 0
 	for _, u := range policy.Users {
-		person := r.People[u.Name]
+		person := people[u.Name]
 		signsOn := slices.Contains(u.Groups, signon.Group)
-		hasDevice := slices.ContainsFunc(u.Devices, func(d client.Device) bool { return !d.Revoked })
 		hasLeft := person == nil || person.HasLeft
 		switch {
-		case !hasDevice && !signsOn && (!hasLeft || len(u.Groups) == 0 && u.Rules == 0 && !u.Admin):
-			continue // He has been revoked, and groups would go to whoever is next given the name.
+		case isGone(u), !hasDevice(u) && !signsOn && !hasLeft:
+			continue // Groups would go to whoever is next given the name.
 		case person == nil && !signsOn:
 			p.Absent = append(p.Absent, u.Name)
 			continue
@@ -72,6 +75,30 @@ func (r *Roster) Plan(policy *client.Policy, groups []string) (*Plan, error) {
 	p.addSteps(Add, added)
 	p.UsualRemovals = min(max(governed/5, 1), 10)
 	return p, nil
+}
+
+func hasDevice(u client.User) bool {
+	return slices.ContainsFunc(u.Devices, func(d client.Device) bool { return !d.Revoked })
+}
+
+func isGone(u client.User) bool {
+	return !hasDevice(u) && len(u.Groups) == 0 && u.Rules == 0 && !u.Admin
+}
+
+// match finds each user's person. One who was approved by hand may have capitals, or a whole address.
+func (r *Roster) match(users []client.User) (map[string]*Person, error) {
+	people, taken := map[string]*Person{}, map[*Person]string{}
+	for _, u := range users {
+		person := r.People[r.keyOf(u.Name)]
+		if person == nil || isGone(u) {
+			continue
+		}
+		if other := taken[person]; other != "" {
+			return nil, fmt.Errorf("one row could mean the user %q or %q: revoke one of them", other, u.Name)
+		}
+		people[u.Name], taken[person] = person, u.Name
+	}
+	return people, nil
 }
 
 func (p *Plan) compareGroups(u client.User, person *Person, groups []string, removed, added map[string][]string) {

@@ -2,7 +2,7 @@
 // plans in pure code (plan.go), and carries the plan out with the public client.
 //
 //   - What cannot be understood is an error, and never counts as a person who has left.
-//   - Only the groups that the caller names are changed, so a group that somebody makes in the directory gives no right here.
+//   - Only the groups that the caller names are changed, so no other is filled by a group of its name in the directory.
 //   - Nobody is revoked for being absent unless he signs on, since build accounts are in no directory.
 package roster
 
@@ -28,12 +28,15 @@ import (
 type Format struct {
 	Domain                                 string // whose addresses stand for the names before the @
 	UserColumn, GroupsColumn, StatusColumn string
+	LeaverStatus                           []string // the values of StatusColumn that mean a leaver, if they are not plain
 }
 
 // A Roster is what an export says.
 type Roster struct {
 	People    map[string]*Person // by user name
 	HasGroups bool               // it has such a column
+	Nameless  int                // rows that name nobody
+	domain    string
 }
 
 // A Person is all the rows that have one name.
@@ -42,7 +45,7 @@ type Person struct {
 	Groups  []string // as groupKey gives them
 }
 
-// The usual headings, as wordOf gives them. An earlier one is preferred.
+// The usual headings, as wordOf gives them. Of a user's columns the earliest here is taken, and of the others all are.
 var (
 	userHeadings     = []string{"email", "emailaddress", "primaryemail", "mail", "userprincipalname", "user", "username", "login", "uid", "samaccountname"}
 	groupsHeadings   = []string{"groups", "group", "groupname", "memberof"}
@@ -80,7 +83,7 @@ func Read(file []byte, f Format) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Roster{People: map[string]*Person{}, HasGroups: c.groups >= 0}
+	r := &Roster{People: map[string]*Person{}, HasGroups: len(c.groups) > 0, domain: f.Domain}
 	for {
 		row, err := table.Read()
 		if err == io.EOF {
@@ -89,7 +92,7 @@ func Read(file []byte, f Format) (*Roster, error) {
 			return nil, err
 		}
 		isUnfinished := table.InputOffset() == int64(len(text)) && !strings.HasSuffix(text, "\n")
-		if err := r.add(row, c, f.Domain, isUnfinished); err != nil {
+		if err := r.add(row, c, isUnfinished); err != nil {
 			line, _ := table.FieldPos(0)
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
@@ -111,70 +114,85 @@ func decode(file []byte) string {
 	return preamble.ReplaceAllString(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "")
 }
 
-// columns are places in a row, or -1.
+// columns are places in a row.
 type columns struct {
-	count, user, groups, status int
-	yesMeansLeft                bool
+	headings       []string
+	user           int
+	groups, status []int
+	leaverStatus   []string
 }
 
 // open reads the headings, with the separator that gives most of them.
 func (f Format) open(text string) (table *csv.Reader, c columns, err error) {
-	var headings []string
 	for _, separator := range ",;\t" {
 		reader := csv.NewReader(strings.NewReader(text))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
-		if row, err := reader.Read(); err == nil && len(row) > len(headings) {
-			table, headings = reader, row
+		if row, err := reader.Read(); err == nil && len(row) > len(c.headings) {
+			table, c.headings = reader, row
 		}
 	}
-	find := func(given string, usual []string) int {
+	find := func(given string, usual []string) (found []int) {
 		if given != "" {
 			usual = []string{wordOf(given)}
 		}
 		for _, wanted := range usual {
-			if i := slices.IndexFunc(headings, func(heading string) bool { return wordOf(heading) == wanted }); i >= 0 {
-				return i
+			for i, heading := range c.headings {
+				if wordOf(heading) == wanted {
+					found = append(found, i)
+				}
 			}
 		}
-		if given != "" {
-			err = fmt.Errorf("it has no column %q, but has: %.300s", given, strings.Join(headings, ", "))
+		if given != "" && found == nil {
+			err = fmt.Errorf("it has no column %q, but has: %.300s", given, strings.Join(c.headings, ", "))
 		}
-		return -1
+		return found
 	}
-	c = columns{count: len(headings), user: find(f.UserColumn, userHeadings), groups: find(f.GroupsColumn, groupsHeadings)}
-	c.status = find(f.StatusColumn, slices.Concat(activeHeadings, inactiveHeadings))
-	c.yesMeansLeft = c.status >= 0 && slices.Contains(inactiveHeadings, wordOf(headings[c.status]))
-	if err == nil && c.user < 0 {
-		err = fmt.Errorf("its first line must have a heading such as email or user, or the one that --user-column gives, but has: %.300s", strings.Join(headings, ", "))
+	c.groups, c.status = find(f.GroupsColumn, groupsHeadings), find(f.StatusColumn, slices.Concat(activeHeadings, inactiveHeadings))
+	for _, status := range f.LeaverStatus {
+		c.leaverStatus = append(c.leaverStatus, wordOf(status))
+	}
+	switch users := find(f.UserColumn, userHeadings); {
+	case err != nil:
+	case users == nil:
+		err = fmt.Errorf("its first line must have a heading such as email or user, or the one that --user-column gives, but has: %.300s", strings.Join(c.headings, ", "))
+	case c.leaverStatus != nil && len(c.status) != 1:
+		err = errors.New("say with --status-column which column --leaver-status is about")
+	default:
+		c.user = users[0]
 	}
 	return table, c, err
 }
 
 // add takes a short row, since spreadsheets leave out empty cells at the end.
-func (r *Roster) add(row []string, c columns, domain string, isUnfinished bool) error {
+func (r *Roster) add(row []string, c columns, isUnfinished bool) error {
 	cell := func(i int) string {
-		if i < 0 || i >= len(row) {
+		if i >= len(row) {
 			return ""
 		}
 		return trim(row[i])
 	}
-	switch {
+	switch count := len(c.headings); {
 	case trim(strings.Join(row, "")) == "":
 		return nil
-	case len(row) > c.count && trim(strings.Join(row[c.count:], "")) != "":
+	case len(row) > count && trim(strings.Join(row[count:], "")) != "":
 		return errors.New("it has more cells than there are headings")
-	case len(row) < c.count && isUnfinished:
+	case len(row) < count && isUnfinished:
 		return errors.New("the file seems cut short")
-	case strings.Contains(cell(c.user), "@") && domain == "":
+	case strings.Contains(cell(c.user), "@") && r.domain == "":
 		return fmt.Errorf("%.100q is an address, so give your own domain with --domain", cell(c.user))
 	case cell(c.user) == "":
+		r.Nameless++
 		return nil
 	}
-	hasLeft, err := c.hasLeft(cell(c.status))
-	if err != nil {
-		return err
+	hasLeft := false
+	for _, i := range c.status {
+		saysSo, err := c.meansLeft(c.headings[i], cell(i))
+		if err != nil {
+			return err
+		}
+		hasLeft = hasLeft || saysSo
 	}
-	name, _ := signon.UserName(cell(c.user), domain) // One that no sign-on gives may have been approved by hand.
+	name := r.keyOf(cell(c.user))
 	p := r.People[name]
 	if p == nil {
 		p = &Person{HasLeft: hasLeft}
@@ -183,22 +201,32 @@ func (r *Roster) add(row []string, c columns, domain string, isUnfinished bool) 
 	if p.HasLeft != hasLeft {
 		return fmt.Errorf("%.100q is listed both as active and as not. If a newcomer has a leaver's name, revoke the leaver and take out that row", name)
 	}
-	p.Groups = append(p.Groups, groupsOf(cell(c.groups))...)
+	for _, i := range c.groups {
+		p.Groups = append(p.Groups, groupsOf(cell(i))...)
+	}
 	return nil
 }
 
-func (c columns) hasLeft(status string) (bool, error) {
-	switch word := wordOf(status); {
-	case c.status < 0, slices.Contains(stayWords, word), word == "" && c.yesMeansLeft:
-		return false, nil
-	case slices.Contains(leftWords, word):
+// keyOf takes any name, since one that no sign-on gives may have been approved by hand.
+func (r *Roster) keyOf(login string) string {
+	name, _ := signon.UserName(login, r.domain)
+	return name
+}
+
+// meansLeft does not guess what yes means under a heading that it does not know.
+func (c columns) meansLeft(heading, status string) (bool, error) {
+	word := wordOf(status)
+	yesMeansLeft, yesMeansStays := slices.Contains(inactiveHeadings, wordOf(heading)), slices.Contains(activeHeadings, wordOf(heading))
+	isYes, isNo := slices.Contains(yesWords, word), slices.Contains(noWords, word)
+	switch {
+	case c.leaverStatus != nil:
+		return slices.Contains(c.leaverStatus, word), nil
+	case slices.Contains(leftWords, word), isYes && yesMeansLeft, isNo && yesMeansStays:
 		return true, nil
-	case slices.Contains(yesWords, word):
-		return c.yesMeansLeft, nil
-	case slices.Contains(noWords, word):
-		return !c.yesMeansLeft, nil
+	case slices.Contains(stayWords, word), isYes && yesMeansStays, (isNo || word == "") && yesMeansLeft:
+		return false, nil
 	}
-	return false, fmt.Errorf("%.100q is no status such as active or suspended", status)
+	return false, fmt.Errorf("%.100q under %.100q is no status such as active or suspended: give those of leavers with --leaver-status", status, heading)
 }
 
 // distinguishedName is a group as LDAP names it, with its own name as the submatch.

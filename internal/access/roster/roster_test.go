@@ -109,3 +109,27 @@ func TestAFileThatLacksItsEndIsAMassRemoval(t *testing.T) {
 		}
 	}
 }
+
+func TestEachWayToCallALeaver(t *testing.T) {
+	users := []client.User{user("Bob"), user("carol@example.com")}
+	disabled := Format{Domain: "example.com", StatusColumn: "AccountDisabled", LeaverStatus: []string{"true"}}
+	for file, format := range map[string]Format{
+		"user,status\nbob,inactive\ncarol,active\n":                    ours,
+		"user,status,suspended\nBOB,active,true\ncarol,active,false\n": ours,
+		"user,AccountDisabled\nBob,True\ncarol,False\n":                disabled,
+	} {
+		r, err := Read([]byte(file), format)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if p, err := r.Plan(&client.Policy{Users: users}, nil); err != nil || !reflect.DeepEqual(p.Steps, []Step{{Revoke, "", []string{"Bob"}}}) || p.Absent != nil {
+			t.Errorf("%q gives %+v: %v", file, p, err)
+		}
+		if _, err := r.Plan(&client.Policy{Users: append(users, user("bob"))}, nil); err == nil {
+			t.Errorf("%q has been taken for two users", file)
+		}
+	}
+	if _, err := Read([]byte("user,AccountDisabled\nbob,True\n"), Format{StatusColumn: "AccountDisabled"}); err == nil {
+		t.Error("it has guessed what True means")
+	}
+}

@@ -37,7 +37,7 @@ type people struct {
 	issuer   issuer
 	address  Address
 	log      *slog.Logger
-	turn     *semaphore.Weighted // to change the policy, since rivals would each start again
+	turn     *semaphore.Weighted // see admit
 }
 
 func newPeople(ctx context.Context, c *client.Client, config *PeopleConfig, address Address, log *slog.Logger) (*people, error) {
@@ -53,7 +53,10 @@ func newPeople(ctx context.Context, c *client.Client, config *PeopleConfig, addr
 	if err := p.accounts.prepare(ctx); err != nil {
 		return nil, err
 	}
-	return p, c.AddToGroup(ctx, Group)
+	if err := c.AddToGroup(ctx, Group); err != nil {
+		return nil, err
+	}
+	return p, p.finishJoining(ctx)
 }
 
 func isAdministrator(ctx context.Context, c *client.Client) (bool, error) {
@@ -163,18 +166,53 @@ func checkStanding(u client.User, name string) error {
 	return nil
 }
 
-// admit returns the user whose name an account has, or may take.
-func (p *people) admit(ctx context.Context, who account) (client.User, error) {
+// admit gives do the user whose name an account has, or may take. No other account is admitted meanwhile.
+func (p *people) admit(ctx context.Context, who account, do func(client.User) error) error {
+	if err := p.turn.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("%w: others are being enrolled", client.ErrNoAnswer)
+	}
+	defer p.turn.Release(1)
+	if err := p.finishJoining(ctx); err != nil {
+		return err
+	}
 	policy, err := p.client.Policy(client.SealFirst(ctx)) // The seal gives an invitation its date.
 	if err != nil {
-		return client.User{}, err
+		return err
 	}
 	u := userOf(policy, who.User)
 	if err := checkStanding(u, who.User); err != nil {
-		return u, err
+		return err
 	}
-	_, err = p.accounts.check(ctx, who)
-	return u, err
+	if _, err := p.accounts.check(ctx, who); err != nil {
+		return err
+	}
+	return do(u)
+}
+
+// joiningFile has the fingerprint of a newcomer's device, from before it is enrolled until she is in the group.
+// Those are two steps, and outside the group no roster would find that she has left.
+const joiningFile = accountsDir + "/.joining"
+
+func (p *people) finishJoining(ctx context.Context) error {
+	fingerprint, _, err := p.client.ReadFile(client.SettleFirst(ctx), joiningFile)
+	if errors.Is(err, client.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	policy, err := p.client.Policy(ctx)
+	if err != nil {
+		return err
+	}
+	for _, u := range policy.Users {
+		if len(u.Devices) > 0 && u.Devices[0].Fingerprint == string(fingerprint) && !u.Devices[0].Revoked {
+			if err := p.client.AddToGroup(ctx, Group, u.Name); err != nil {
+				return err
+			}
+		}
+	}
+	_, err = p.client.Apply(ctx, client.Unlink(joiningFile))
+	return err
 }
 
 func devicesOf(u client.User) (working []string) {
@@ -191,8 +229,12 @@ func (p *people) greet(ctx context.Context, in proof) (Greeting, error) {
 	if err != nil {
 		return Greeting{}, err
 	}
-	u, err := p.admit(ctx, who)
-	return Greeting{User: who.User, Devices: devicesOf(u), Invitation: p.client.Invitation()}, err
+	var greeting Greeting
+	err = p.admit(ctx, who, func(u client.User) error {
+		greeting = Greeting{User: who.User, Devices: devicesOf(u), Invitation: p.client.Invitation()}
+		return nil
+	})
+	return greeting, err
 }
 
 func (p *people) enrol(ctx context.Context, in enrolment) (done struct{}, err error) {
@@ -204,25 +246,24 @@ func (p *people) enrol(ctx context.Context, in enrolment) (done struct{}, err er
 	if request.User != who.User {
 		return done, refusef("you have signed on as %s, but this device is one of %s's: give another --home", who.User, request.User)
 	}
-	if err := p.turn.Acquire(ctx, 1); err != nil {
-		return done, fmt.Errorf("%w: others are being enrolled", client.ErrNoAnswer)
-	}
-	defer p.turn.Release(1)
-	if _, err := p.admit(ctx, who); err != nil {
-		return done, err
-	}
-	if err := p.accounts.bind(ctx, who); err != nil {
-		return done, err
-	}
-	isNew := false
-	err = p.client.EnrolIf(ctx, func(policy *client.Policy) error {
-		u := userOf(policy, who.User)
-		isNew = u.Name == ""
-		return errors.Join(checkStanding(u, who.User), checkRoom(u, request))
-	}, request)
-	if err == nil && isNew {
-		err = p.client.AddToGroup(ctx, Group, who.User)
-	}
+	err = p.admit(ctx, who, func(u client.User) error {
+		if err := p.accounts.bind(ctx, who); err != nil {
+			return err
+		}
+		if isNew := u.Name == ""; isNew {
+			if _, err := p.client.WriteFile(ctx, joiningFile, []byte(request.Fingerprint())); err != nil {
+				return err
+			}
+		}
+		check := func(policy *client.Policy) error {
+			u := userOf(policy, who.User)
+			return errors.Join(checkStanding(u, who.User), checkRoom(u, request))
+		}
+		if err := p.client.EnrolIf(ctx, check, request); err != nil {
+			return err
+		}
+		return p.finishJoining(ctx)
+	})
 	if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrExist) {
 		err = refusal{err}
 	}
@@ -250,17 +291,16 @@ func (p *people) revoke(ctx context.Context, in revocation) (user string, err er
 	if err != nil {
 		return "", err
 	}
-	u, err := p.admit(ctx, who)
-	switch working := devicesOf(u); {
-	case err != nil:
-		return "", err
-	case !slices.ContainsFunc(u.Devices, func(d client.Device) bool { return d.Name == in.Device }):
-		return "", refusef("%s has no device %q, but has: %s", who.User, in.Device, strings.Join(working, ", "))
-	case !slices.Contains(working, in.Device): // Revoking it again would change the keys of every directory.
-		return who.User, nil
-	}
-	if err := p.accounts.bind(ctx, who); err != nil {
-		return "", err
+	isWorking := false
+	err = p.admit(ctx, who, func(u client.User) error {
+		if !slices.ContainsFunc(u.Devices, func(d client.Device) bool { return d.Name == in.Device }) {
+			return refusef("%s has no device %q, but has: %s", who.User, in.Device, strings.Join(devicesOf(u), ", "))
+		}
+		isWorking = slices.Contains(devicesOf(u), in.Device)
+		return p.accounts.bind(ctx, who)
+	})
+	if err != nil || !isWorking { // Revoking it again would change the keys of every directory.
+		return who.User, err
 	}
 	if err := p.client.Revoke(ctx, who.User, in.Device); err != nil {
 		return "", err

@@ -260,3 +260,19 @@ func TestPlantedAccountsAreNotBelieved(t *testing.T) {
 		t.Errorf("starting has ended with %v", err)
 	}
 }
+
+func TestANewcomerGetsIntoTheGroupAfterACrash(t *testing.T) {
+	c := withPeople(t)
+	service := c.lab.Client("signon")
+	for _, name := range []string{"bob", "erin"} {
+		request, _ := c.newRequest(name, "laptop", c.alice.Invitation())
+		_, err := service.WriteFile(t.Context(), joiningFile, []byte(request.Fingerprint()))
+		must(t, errors.Join(err, service.Enrol(t.Context(), request)))
+		if name == "erin" {
+			must(t, c.alice.Revoke(t.Context(), name))
+		}
+		must(t, c.start(forPeople))
+	}
+	c.enrols(bob, "desktop")
+	c.refusesLogin(bob.with(claims{"sub": "2", "email": "erin@example.com"}), "was revoked")
+}

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Three exports call somebody a leaver: a user whose name has a capital, one under a heading that says "disabled" in other words,
 # and one in the second of two columns of status. Each run must revoke just that person, or fail.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 --users alice,Bob,carol,dave >/dev/null 2>&1 || exit 2
 revokes() {
