@@ -36,7 +36,7 @@ func (c *Client) EpochAt(ctx context.Context, t time.Time) (uint64, error) {
 		middle := low + (high-low)/2
 		votes, err := c.poll(ctx, middle, t)
 		if err != nil {
-			return 0, fail("find", t.Format(time.RFC3339), err)
+			return 0, fail("find the epoch of", t.Format(time.RFC3339), err)
 		}
 		if _, balance := tally(votes); balance >= 0 {
 			low, found = middle, votes
@@ -46,7 +46,7 @@ func (c *Client) EpochAt(ctx context.Context, t time.Time) (uint64, error) {
 	}
 	epoch, _ := tally(found)
 	if epoch == 0 {
-		return 0, fail("find", t.Format(time.RFC3339), because(ErrExpired, "no history is kept from that long ago"))
+		return 0, fail("find the epoch of", t.Format(time.RFC3339), because(ErrExpired, "no history is kept from that long ago"))
 	}
 	return epoch, nil
 }

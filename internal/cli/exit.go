@@ -78,7 +78,7 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 		}
 		code = exitNoAnswer
 	case errors.Is(err, client.ErrNoDevice), errors.Is(err, client.ErrNotJoined):
-		a.say("forkguard: %v\nJoin a file system with 'forkguard join', or start one with 'forkguard serve' or 'forkguard found'.", err)
+		a.say("forkguard: %v\nJoin a file system with 'forkguard join' or 'forkguard login', or start one with 'forkguard serve' or 'forkguard found'.", err)
 		a.say("To use another device's folder, give --home or set FORKGUARD_HOME.")
 		code = exitFailed
 	default:

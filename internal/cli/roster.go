@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -53,7 +52,7 @@ something, or more than a fifth of a small team, it changes nothing without --ma
 				if err != nil {
 					return err
 				}
-				plan, err := people.Plan(policy, slices.Compact(slices.Sorted(slices.Values(f.groups))))
+				plan, err := people.Plan(policy, f.groups)
 				if err != nil {
 					return err
 				}

@@ -41,6 +41,7 @@ type Plan struct {
 
 // Plan compares the roster with a policy. Of the groups it changes only those that are given.
 func (r *Roster) Plan(policy *client.Policy, groups []string) (*Plan, error) {
+	groups = spellings(groups, policy.Groups)
 	if err := r.checkGroups(groups); err != nil {
 		return nil, err
 	}
@@ -120,6 +121,21 @@ func (p *Plan) addSteps(action Action, members map[string][]string) {
 	for _, group := range slices.Sorted(maps.Keys(members)) {
 		p.Steps = append(p.Steps, Step{action, group, members[group]})
 	}
+}
+
+// spellings returns the names that some groups have here, or will get.
+func spellings(given, existing []string) (names []string) {
+	for _, name := range given {
+		if !slices.Contains(existing, name) {
+			name = groupKey(name)
+			if i := slices.IndexFunc(existing, func(other string) bool { return groupKey(other) == name }); i >= 0 {
+				name = existing[i]
+			}
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (r *Roster) checkGroups(groups []string) error {

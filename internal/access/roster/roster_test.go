@@ -133,3 +133,17 @@ func TestEachWayToCallALeaver(t *testing.T) {
 		t.Error("it has guessed what True means")
 	}
 }
+
+func TestAGroupCanBeGivenAsTheFileSpellsIt(t *testing.T) {
+	r, err := Read([]byte("user,groups\nbob,Release Team;QA\n"), ours)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := r.Plan(&client.Policy{Users: []client.User{user("bob")}, Groups: []string{"QA"}}, []string{"Release Team", "release-team", "qa"})
+	if want := []Step{{Add, "QA", []string{"bob"}}, {Add, "release-team", []string{"bob"}}}; err != nil || !reflect.DeepEqual(p.Steps, want) {
+		t.Errorf("the plan is %+v: %v", p, err)
+	}
+	if _, err := r.Plan(new(client.Policy), []string{"SignOn"}); err == nil {
+		t.Error("the file may fill the group of those who sign on")
+	}
+}

@@ -96,13 +96,15 @@ func (l *lender) try(ctx context.Context) error {
 			return err
 		}
 	}
+	if _, err := l.lend(ctx); err != nil { // first, so that MayWrite has a fresh policy
+		return err
+	}
 	for _, dir := range l.Paths {
 		if err := l.client.MayWrite(ctx, dir+"/file"); l.Write && err != nil {
 			return fmt.Errorf("%s must be among the writers of %s: %w", l.client.Status().User, dir, err)
 		}
 	}
-	_, err := l.lend(ctx)
-	return err
+	return nil
 }
 
 // lend returns a token that lasts for the rule's time, and up to a quarter more.

@@ -160,3 +160,13 @@ func TestAFileThatWouldAdmitStrangersIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleThatCannotWriteIsFoundAtTheStart(t *testing.T) {
+	c := withJobs(t)
+	c.stop()
+	c.lab.CloseClient("signon")
+	must(t, c.alice.SetRule(t.Context(), client.Rule{Path: "/out", Readers: []string{client.Everyone}, Writers: []string{"alice"}}))
+	if err := c.start(forJobs); err == nil || !strings.Contains(err.Error(), "among the writers of /out") {
+		t.Errorf("starting has ended with %v", err)
+	}
+}
