@@ -23,6 +23,9 @@ These choices were reasoned through, and only the chosen ones were built.
 
 **A lost disk counts as an emptied node**, whose refill excuses no silent peer. A roster in the data folder lets a start know of a loss while it was down.
 
+**A wrong guess: that the packs' lock would keep two entries from being one folder.** Within a process it goes by the name. An independent test mounted one disk twice, and both stores wrote the same files, which lost every block.
+A disk is now left out if its label is in use, or shows in the data folder too (`one-disk-at-two-mount-points-loses-blocks`, `TestAFolderUnderTwoNamesIsUsedOnce`).
+
 **Limits.** A read that hangs is not given up: the reader asks another owner, and the call keeps its place until the kernel fails it. Each pack of 64 MB holds a descriptor. Nothing evens out the further disks but new writes.
 
 **Tests.** `internal/server/blocks/disks_test.go`, `runbook-disk-out`, and the recorder's profile `disks`. That also takes single packs away, which only [repair's sums](repair-by-sums.md) can notice, and then demands a count with every copy.

@@ -1,9 +1,8 @@
 #!/usr/bin/env bash
 # A node's two further disks are one, as after a line of fstab has been copied. It may refuse that or leave one out, but once the mistake
 # is mended, every file that was saved must be there. CONTROL=1: they are two.
-# Open bug: expected to fail.
 . "$(dirname "$0")/nodes.bash"
-use_disks() { sed -i -e '/^disks/d' -e "1i disks = [$(printf '"%s",' "$@")]" $T/n0/node.toml; }
+use_disks() { sed -i -e "1i disks = [$(printf '"%s",' "$@")]" -e '/^disks/d' $T/n0/node.toml; }
 found 0; start 0; ready 0; save a; save b; stop 0
 mkdir $T/first $T/second; MOUNTS=$T/second
 [ -n "$CONTROL" ] || mount --bind $T/first $T/second || exit 2

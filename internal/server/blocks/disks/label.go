@@ -31,7 +31,11 @@ var (
 )
 
 func readLabel(fs vfs.FS, folder string, owner format.PublicKey) (ID, error) {
-	f, err := fs.Open(fs.PathJoin(folder, packsFolder, labelFile))
+	return readLabelIn(fs, fs.PathJoin(folder, packsFolder), owner)
+}
+
+func readLabelIn(fs vfs.FS, dir string, owner format.PublicKey) (ID, error) {
+	f, err := fs.Open(fs.PathJoin(dir, labelFile))
 	if errors.Is(err, os.ErrNotExist) {
 		return "", errNoLabel
 	}
@@ -46,7 +50,7 @@ func readLabel(fs vfs.FS, folder string, owner format.PublicKey) (ID, error) {
 	var id ID
 	var key []byte
 	if _, err := fmt.Sscanf(string(text), labelFormat, &id, &key); err != nil {
-		return "", fmt.Errorf("its label is damaged: move %s aside, and give it 'forkguard node init-disk'", fs.PathJoin(folder, packsFolder))
+		return "", fmt.Errorf("its label is damaged: move %s aside, and give it 'forkguard node init-disk'", dir)
 	}
 	if string(key) != string(owner[:]) {
 		return "", errOtherNode

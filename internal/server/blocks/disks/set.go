@@ -35,6 +35,7 @@ type Set struct {
 	home    *member
 	now     atomic.Pointer[view]
 	changes chan struct{}
+	inUse   sync.Map // the folder of each ID whose packs are open
 
 	changing sync.Mutex
 	ctx      context.Context // ends at Close

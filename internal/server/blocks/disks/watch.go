@@ -2,6 +2,7 @@ package disks
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -39,12 +40,34 @@ func (s *Set) open(place int) (*member, error) {
 		err = s.check(m)
 	}
 	if err == nil {
-		m.Store, err = pack.Open(fs, dir)
+		err = s.reserve(m)
 	}
 	if err != nil {
 		return nil, err
 	}
+	if m.Store, err = pack.Open(fs, dir); err != nil {
+		s.inUse.Delete(m.id)
+		return nil, err
+	}
 	return m, nil
+}
+
+// reserve keeps two stores from writing one folder under two names, which their locks do not within a process.
+func (s *Set) reserve(m *member) error {
+	// If the folder is the home, that shows this label too.
+	if id, _ := readLabelIn(s.config.FS, s.config.Home, s.config.Owner); id == m.id {
+		return errors.New("it is the node's data folder: take it out of the settings")
+	}
+	if other, isTaken := s.inUse.LoadOrStore(m.id, s.config.Folders[m.place]); isTaken {
+		return fmt.Errorf("it is the same disk as %s, or a copy of it: mount another there, or take it out of the settings", other)
+	}
+	return nil
+}
+
+// release closes a disk that has been lost, which lets it be unmounted or opened again.
+func (s *Set) release(m *member) {
+	m.Close()
+	s.inUse.Delete(m.id)
 }
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
@@ -82,7 +105,7 @@ func (s *Set) watch(place int, m *member) {
 			if !s.awaitLoss(m) {
 				return
 			}
-			m.Close() // which frees the folder's lock, and lets it be unmounted
+			s.release(m)
 			if time.Since(m.Opened()) > lastRetry || m.id != formerID {
 				retry = firstRetry
 			} else {
@@ -113,7 +136,7 @@ func (s *Set) awaitLoss(m *member) bool {
 		}
 	}
 	if m.isLost() {
-		m.Close()
+		s.release(m)
 	}
 	return false
 }
