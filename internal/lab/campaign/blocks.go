@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/harm"
 )
 
 // blockFaults aim at the copies of blocks, in clusters of the sizes where those were once lost.
@@ -34,7 +35,7 @@ func thenCheckCold(strike func(*trial) error) func(*trial) error {
 		if err != nil {
 			return err
 		}
-		return command(t.Binary, "--home", t.home(name), "--timeout", patience.String(), "check")
+		return harm.Run(t.Binary, "--home", t.home(name), "--timeout", patience.String(), "check")
 	}
 }
 
@@ -97,7 +98,7 @@ func (t *trial) replaceDisks() error {
 }
 
 func (t *trial) replaceDisk(n int) error {
-	if err := errors.Join(t.do("kill", n), empty(t.data(n)), t.cluster.Start(n)); err != nil {
+	if err := errors.Join(t.do("kill", n), harm.Empty(t.data(n)), t.cluster.Start(n)); err != nil {
 		return err
 	}
 	return t.awaitReady(n)

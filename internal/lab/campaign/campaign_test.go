@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
+	"forkguard.dev/forkguard/internal/lab/harm"
 	"forkguard.dev/forkguard/internal/lab/history"
 	"forkguard.dev/forkguard/internal/lab/skip"
 )
@@ -93,24 +94,24 @@ func TestIdleRunsFail(t *testing.T) {
 func TestDiskLosesPowerAndFillsUp(t *testing.T) {
 	skip.Slow(t)
 	dir := filepath.Join(t.TempDir(), "disk")
-	with := &trial{Options: &Options{Mount: true}, disks: map[string]*disk{}}
+	with := &trial{Options: &Options{Mount: true}, disks: map[string]*harm.Disk{}}
 	if err := with.addDisk(dir); err != nil {
 		t.Skipf("cannot mount: %v", err)
 	}
 	d := with.disks[dir]
-	defer d.remove()
+	defer d.Unmount()
 	write := func(name string) error { return os.WriteFile(filepath.Join(dir, name), make([]byte, 1<<20), 0o600) }
 	size := func(name string) int {
 		data, _ := os.ReadFile(filepath.Join(dir, name))
 		return len(data)
 	}
-	if err := errors.Join(write("synced"), flush(dir), write("unsynced"), d.losePower()); err != nil {
+	if err := errors.Join(write("synced"), harm.Flush(dir), write("unsynced"), d.LosePower()); err != nil {
 		t.Fatal(err)
 	}
 	if size("synced") == 0 || size("unsynced") != 0 {
 		t.Errorf("the synced file has %d bytes, and the other %d", size("synced"), size("unsynced"))
 	}
-	if err := errors.Join(d.fill(0), write("more")); !errors.Is(err, syscall.ENOSPC) {
+	if err := errors.Join(d.Fill(0), write("more")); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("writing to a full disk: %v", err)
 	}
 }

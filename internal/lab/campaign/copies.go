@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/harm"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -22,7 +23,7 @@ func (t *trial) copyHome() error {
 		return err
 	}
 	twinName := fmt.Sprint("twin", unique())
-	if err := command("cp", "-a", t.home(victimName), t.home(twinName)); err != nil {
+	if err := harm.Run("cp", "-a", t.home(victimName), t.home(twinName)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, patience)

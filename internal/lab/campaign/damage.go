@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/harm"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -55,14 +56,14 @@ func (t *trial) repaired(rounds map[int]float64) error {
 
 func (t *trial) wipe() error {
 	n := t.target()
-	return t.spoil(n, func() error { return empty(t.data(n)) })
+	return t.spoil(n, func() error { return harm.Empty(t.data(n)) })
 }
 
 // killCatchingUp wipes a node, and kills it again and again while it recovers.
 func (t *trial) killCatchingUp() error {
 	n := t.target()
 	return t.spoil(n, func() error {
-		err := empty(t.data(n))
+		err := harm.Empty(t.data(n))
 		for i := 0; i < 3 && err == nil; i++ {
 			err = t.cluster.Start(n)
 			t.linger(400 * time.Millisecond)
@@ -232,34 +233,23 @@ func edit(path string, change func(used []byte)) error {
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
-// empty leaves the folder itself, which may be a mount.
-func empty(dir string) error {
-	entries, _ := os.ReadDir(dir)
-	for _, e := range entries {
-		if err := os.RemoveAll(filepath.Join(dir, e.Name())); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // replace makes a folder a copy of another, and forces it to disk.
 func replace(dir, with string) error {
-	if err := empty(dir); err != nil {
+	if err := harm.Empty(dir); err != nil {
 		return err
 	}
-	return errors.Join(command("cp", "-a", with+"/.", dir), flush(dir))
+	return errors.Join(harm.Run("cp", "-a", with+"/.", dir), harm.Flush(dir))
 }
 
 func (t *trial) powerLoss() error {
 	n := t.target()
-	return t.endure(errors.Join(t.do("kill", n), t.disks[t.data(n)].losePower()))
+	return t.endure(errors.Join(t.do("kill", n), t.disks[t.data(n)].LosePower()))
 }
 
 func (t *trial) blackout() error {
 	err := t.killAll()
 	for _, n := range t.cluster.Members() {
-		err = errors.Join(err, t.disks[t.data(n)].losePower())
+		err = errors.Join(err, t.disks[t.data(n)].LosePower())
 	}
 	return err
 }
@@ -268,9 +258,9 @@ func (t *trial) blackout() error {
 func (t *trial) fullDisk() error {
 	n := t.target()
 	d := t.disks[t.data(n)]
-	err := d.fill(0)
+	err := d.Fill(0)
 	sleep(t.ctx, 3*time.Second)
-	return errors.Join(t.endure(err), d.free())
+	return errors.Join(t.endure(err), d.Free())
 }
 
 // fullDisks brings all nodes down to their reserves. They must refuse saves,
@@ -278,7 +268,7 @@ func (t *trial) fullDisk() error {
 func (t *trial) fullDisks() (err error) {
 	t.excused = true
 	for _, n := range t.cluster.Members() {
-		err = errors.Join(err, t.disks[t.data(n)].fill(diskSize/16))
+		err = errors.Join(err, t.disks[t.data(n)].Fill(diskSize/16))
 	}
 	if err == nil {
 		w := sharedWorker(t.devices[1].actor, t.rand.Uint64(), t.prefix)
@@ -288,7 +278,7 @@ func (t *trial) fullDisks() (err error) {
 		err = await(t.ctx, "reads from full disks", func() bool { return t.devices[1].reads.Load() > reads+10 })
 	}
 	for _, n := range t.cluster.Members() {
-		err = errors.Join(err, t.disks[t.data(n)].free())
+		err = errors.Join(err, t.disks[t.data(n)].Free())
 	}
 	return errors.Join(err, t.awaitRoom(t.cluster.Members()...))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/harm"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -26,7 +27,7 @@ func (t *trial) clientFullDisk() error {
 	return t.comeBack(errors.Join(err, within(patience, a.Close)))
 }
 
-func (t *trial) workOnFullDisk(a *actor, d *disk) error {
+func (t *trial) workOnFullDisk(a *actor, d *harm.Disk) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	working, stop := context.WithCancel(t.ctx)
@@ -46,12 +47,12 @@ func (t *trial) workOnFullDisk(a *actor, d *disk) error {
 		})
 	}
 	t.linger(200 * time.Millisecond)
-	if err := d.fill(0); err != nil {
+	if err := d.Fill(0); err != nil {
 		return err
 	}
 	err := await(t.ctx, "the full disk to fail a save", func() bool { return len(refused) > 0 })
 	t.linger(time.Second)
-	return errors.Join(err, d.free())
+	return errors.Join(err, d.Free())
 }
 
 func workAgain(w *worker) error {

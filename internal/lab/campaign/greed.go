@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/harm"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -20,10 +21,10 @@ func (t *trial) enrolExtras() error {
 	if err := t.addDisk(t.home(victimName)); err != nil {
 		return err
 	}
-	if err := errors.Join(empty(t.home(victimName)), t.enrol(t.ctx, append(numbered("extra", extraDevices), victimName), nil)); err != nil {
+	if err := errors.Join(harm.Empty(t.home(victimName)), t.enrol(t.ctx, append(numbered("extra", extraDevices), victimName), nil)); err != nil {
 		return err
 	}
-	return flush(t.home(victimName))
+	return harm.Flush(t.home(victimName))
 }
 
 // swarm has some of the extra devices work without a pause, each on many

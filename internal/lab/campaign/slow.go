@@ -1,10 +1,9 @@
 package campaign
 
 import (
-	"context"
-	"sync"
-	"syscall"
 	"time"
+
+	"forkguard.dev/forkguard/internal/lab/harm"
 )
 
 // slowFaults leave every node alive. None excuses a refused save.
@@ -15,13 +14,11 @@ var slowFaults = []fault{
 		return t.endureSlowness(nil)
 	}},
 	{name: "starved-overload", weight: 1, strike: func(t *trial) error {
-		defer t.starve(starvePeriod/2, t.cluster.Members()...)()
+		defer t.starve(harm.StutterPeriod/2, t.cluster.Members()...)()
 		return t.flood(extraDevices, 32)
 	}},
 	{name: "surge", weight: 1, strike: (*trial).surge, nodes: 3},
 }
-
-const starvePeriod = 200 * time.Millisecond
 
 // endureSlowness leaves time for the lead and the clients to move.
 func (t *trial) endureSlowness(err error) error {
@@ -29,22 +26,7 @@ func (t *trial) endureSlowness(err error) error {
 	return t.endure(err)
 }
 
-// starve lets some nodes run for only so long in each starvePeriod.
+// starve lets some nodes run for only so long in each harm.StutterPeriod.
 func (t *trial) starve(running time.Duration, nodes ...int) (end func()) {
-	ctx, cancel := context.WithCancel(t.ctx)
-	var starving sync.WaitGroup
-	for _, n := range nodes {
-		starving.Go(func() {
-			for ctx.Err() == nil {
-				t.cluster.Signal(n, syscall.SIGSTOP)
-				sleep(ctx, starvePeriod-running)
-				t.cluster.Signal(n, syscall.SIGCONT)
-				sleep(ctx, running)
-			}
-		})
-	}
-	return func() {
-		cancel()
-		starving.Wait()
-	}
+	return harm.Stutter(running, nodes, t.cluster.Signal)
 }

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/harm"
 	"forkguard.dev/forkguard/internal/lab/history"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks"
@@ -229,7 +230,7 @@ func (t *trial) wipeInOutage() error {
 		if err := await(t.ctx, fmt.Sprint("node ", n, " to report its waiting blocks"), piling); err != nil {
 			return err
 		}
-		return errors.Join(t.do("kill", n), empty(t.data(n)))
+		return errors.Join(t.do("kill", n), harm.Empty(t.data(n)))
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/harm"
 )
 
 const (
@@ -33,7 +34,7 @@ func (t *trial) surge() error {
 	}
 	var calls sync.WaitGroup
 	outcomes := make([]error, surgeCalls*int(surgeLength/surgeGap))
-	feed := t.starve(starvePeriod/10, t.cluster.Members()...)
+	feed := t.starve(harm.StutterPeriod/10, t.cluster.Members()...)
 	for i := range outcomes {
 		calls.Go(func() { _, outcomes[i] = a.Apply(ctx, client.Mkdir(fmt.Sprint(folder, "/", i), client.Attr{})) })
 		if i%surgeCalls == 0 {

@@ -17,6 +17,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/cluster"
+	"forkguard.dev/forkguard/internal/lab/harm"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -28,7 +29,7 @@ type trial struct {
 	rand    *rand.Rand
 	report  *Report
 	cluster *cluster.Cluster
-	disks   map[string]*disk // by where they are mounted
+	disks   map[string]*harm.Disk // by where they are mounted
 	holders holders
 	// down holds the nodes that a fault has stopped. No other may stop.
 	down map[int]bool
@@ -42,11 +43,11 @@ type trial struct {
 
 // runTrial inflicts the faults on a new cluster in dir, and judges the record.
 func runTrial(ctx context.Context, o *Options, dir string, seed uint64, nodes int, faults []fault) *Report {
-	t := &trial{Options: o, ctx: ctx, rand: rand.New(rand.NewPCG(seed, 1)), report: newReport(), disks: map[string]*disk{}, down: map[int]bool{}}
+	t := &trial{Options: o, ctx: ctx, rand: rand.New(rand.NewPCG(seed, 1)), report: newReport(), disks: map[string]*harm.Disk{}, down: map[int]bool{}}
 	log := new(history.Log)
 	err := t.run(dir, log, seed, nodes, faults)
 	for _, d := range t.disks {
-		err = errors.Join(err, d.remove())
+		err = errors.Join(err, d.Unmount())
 	}
 	t.report.judge(dir, log, err)
 	return t.report

@@ -121,7 +121,7 @@ func (t *trial) restoreHome() error {
 
 func (t *trial) clientPowerLoss() error {
 	struck := t.runVictim([]string{sent, answered, acknowledged, anyMoment}[t.rand.IntN(4)])
-	if err := t.disks[t.home(victimName)].losePower(); err != nil {
+	if err := t.disks[t.home(victimName)].LosePower(); err != nil {
 		return err
 	}
 	return t.comeBack(struck)

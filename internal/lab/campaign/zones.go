@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"forkguard.dev/forkguard/internal/lab/harm"
 )
 
 // Clusters of zonedNodes are in three failure zones.
@@ -62,7 +64,7 @@ func (t *trial) destroyZone() error {
 	}
 	err = errors.Join(t.do("pause", zone...), t.do("kill", zone...))
 	for _, n := range zone {
-		err = errors.Join(err, empty(t.data(n)))
+		err = errors.Join(err, harm.Empty(t.data(n)))
 	}
 	if err := t.endure(err); err != nil {
 		return err

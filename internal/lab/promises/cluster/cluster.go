@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"forkguard.dev/forkguard/internal/lab/harm"
 )
 
 const (
@@ -30,6 +32,7 @@ type node struct {
 	namespace string   // the id of the process that keeps it
 	join      []string // all nodes at the time when it was added
 	process   *process
+	disk      *harm.Disk // if the profile has loopDisks
 	impaired  bool
 	leaving   bool // it may have lost its vote, or not have one yet
 	removed   bool
@@ -60,7 +63,7 @@ func (c *cluster) newNode() *node {
 		n.mountOwnDisk()
 	}
 	if c.profile.loopDisks {
-		n.makeLoopDisk()
+		n.disk = must(harm.NewDisk(n.dir+"/disk", n.dir+"/data", roomyDisk))
 	}
 	if c.profile.furtherDisks {
 		for _, folder := range n.furtherDisks() {

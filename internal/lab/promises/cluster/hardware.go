@@ -5,49 +5,18 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"forkguard.dev/forkguard/internal/lab/harm"
 )
 
 // This file has the scenarios in which disks lose power, hang, fail or change what they hold.
 
-// From linux/fs.h and linux/ext4.h.
-const (
-	ioctlFreeze     = 0xc0045877
-	ioctlThaw       = 0xc0045878
-	ioctlShutdown   = 0x8004587d
-	flushNoJournal  = 2
-	exitWithMessage = 1 // a panic gives 2
-)
-
-// makeLoopDisk gives a new node an ext4 of its own, in a file.
-func (n *node) makeLoopDisk() {
-	check(os.MkdirAll(n.dir+"/data", 0o700))
-	mustRun("truncate", "-s", fmt.Sprint(roomyDisk), n.dir+"/disk")
-	mustRun("mkfs.ext4", "-q", n.dir+"/disk")
-	n.mountLoopDisk()
-}
-
-func (n *node) mountLoopDisk() {
-	mustRun("mount", "-o", "loop,noinit_itable", n.dir+"/disk", n.dir+"/data")
-}
-
-// tellDisk sends a request to a node's own file system, and never to the one beneath it.
-func (n *node) tellDisk(request uint, argument int) {
-	data := must(os.Open(n.dir + "/data"))
-	defer data.Close()
-	device := func(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Dev }
-	if device(must(data.Stat())) == device(must(os.Stat(n.dir))) {
-		check(fmt.Errorf("%v has no disk of its own", n))
-	}
-	check(unix.IoctlSetPointerInt(int(data.Fd()), request, argument))
-}
+const exitWithMessage = 1 // a panic gives 2
 
 // cutPower kills some nodes, and drops all that they had not synced.
 func (c *conductor) cutPower(nodes ...*node) {
@@ -57,14 +26,12 @@ func (c *conductor) cutPower(nodes ...*node) {
 		n.process.signal(syscall.SIGSTOP)
 	}
 	for _, n := range nodes {
-		n.tellDisk(ioctlShutdown, flushNoJournal)
+		check(n.disk.Halt())
 	}
 	c.kill(nodes...)
 	for _, n := range nodes {
-		if !await(recoveryLimit, func() bool { return syscall.Unmount(n.dir+"/data", 0) == nil }) {
-			check(fmt.Errorf("the disk of %v stays busy", n))
-		}
-		n.mountLoopDisk()
+		check(n.disk.Unmount())
+		check(n.disk.Mount())
 	}
 }
 
@@ -91,9 +58,7 @@ func (c *conductor) losePowerAndDisk() {
 
 func (c *conductor) emptyData(n *node) {
 	c.say("%v has an empty disk", n)
-	for _, entry := range must(os.ReadDir(n.dir + "/data")) {
-		check(os.RemoveAll(filepath.Join(n.dir, "data", entry.Name())))
-	}
+	check(harm.Empty(n.dir + "/data"))
 	c.needsRepair = true
 }
 
@@ -102,9 +67,9 @@ func (c *conductor) hangDisk() {
 	n := c.victims(1)[0]
 	c.say("hang the disk of %v", n)
 	c.mark(true, n)
-	n.tellDisk(ioctlFreeze, 0)
+	check(n.disk.Freeze())
 	defer c.mark(false, n)
-	defer n.tellDisk(ioctlThaw, 0)
+	defer func() { check(n.disk.Thaw()) }()
 	if c.rng.IntN(4) == 0 {
 		c.wait(35, 36)
 	} else {

@@ -3,33 +3,19 @@
 package main
 
 import (
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
+
+	"forkguard.dev/forkguard/internal/lab/harm"
 )
 
-const stutterPeriod = 200 * ms
-
-// stutter lets some nodes run for only so long in each stutterPeriod.
+// stutter lets some nodes run for only so long in each harm.StutterPeriod.
 func (c *conductor) stutter(running time.Duration, nodes []*node) (end func()) {
-	c.say("let %v run for %v in %v", nodes, running, stutterPeriod)
+	c.say("let %v run for %v in %v", nodes, running, harm.StutterPeriod)
 	c.mark(true, nodes...)
-	var over atomic.Bool
-	var stuttering sync.WaitGroup
-	for _, n := range nodes {
-		stuttering.Go(func() {
-			for !over.Load() {
-				n.process.signal(syscall.SIGSTOP)
-				time.Sleep(stutterPeriod - running)
-				n.process.signal(syscall.SIGCONT)
-				time.Sleep(running)
-			}
-		})
-	}
+	stop := harm.Stutter(running, nodes, func(n *node, s syscall.Signal) { n.process.signal(s) })
 	return func() {
-		over.Store(true)
-		stuttering.Wait()
+		stop()
 		c.say("let %v run", nodes)
 		c.mark(false, nodes...)
 	}
@@ -41,7 +27,7 @@ func (c *conductor) stutterSome() {
 }
 
 func (c *conductor) stutterAll() {
-	defer c.stutter(stutterPeriod/4, c.members())()
+	defer c.stutter(harm.StutterPeriod/4, c.members())()
 	c.wait(2, 5)
 }
 
@@ -57,7 +43,7 @@ func (c *conductor) surge() {
 	c.flooder.job.Role = Surge
 	c.startWorker(c.flooder)
 	c.flooder.job.Role = Flood
-	end := c.stutter(stutterPeriod/10, c.members())
+	end := c.stutter(harm.StutterPeriod/10, c.members())
 	c.wait(12, 15)
 	end()
 	c.flooder.process.kill()
