@@ -16,7 +16,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -27,7 +26,6 @@ import (
 	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
-	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // ErrNotFound means that every node that could hold a block denies having it.
@@ -87,7 +85,7 @@ type Store struct {
 	fs          vfs.FS
 	disk        *disks.Set
 	remote      *remote // nil without S3
-	cache       *otter.Cache[format.Hash, []byte]
+	cache       memoryCache
 	fetcher     *blockrpc.Client
 	pool        *blockrpc.Pool
 	members     atomic.Pointer[membership]
@@ -168,10 +166,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		refills:      refills{requested: refillRequests{}, fulfilled: refillRequests{}},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.cache = otter.Must(&otter.Options[format.Hash, []byte]{
-		MaximumWeight: uint64(heap.Buffer(cacheBytes, 1<<20)),
-		Weigher:       func(_ format.Hash, b []byte) uint32 { return uint32(len(b)) + 160 },
-	})
+	s.cache = newMemoryCache()
 	s.members.Store(newMembership(nil, c.Self))
 	s.generation.Store(rand.Uint64())
 	s.refilling.blank.Store(emptied || isNew)
