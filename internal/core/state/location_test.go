@@ -1,3 +1,7 @@
+//go:build slow
+
+// This is the only test inside the package. With it, go test compiles the ledger a second time for the others.
+
 package state
 
 import (

@@ -1,4 +1,4 @@
-package format_test
+package verify_test
 
 import (
 	"errors"
