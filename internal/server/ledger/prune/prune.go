@@ -43,7 +43,7 @@ type pruning struct {
 	// onlyCovered says that only directories which have been covered since the last pruning can have lost a layer.
 	onlyCovered bool
 
-	batch       *pebble.Batch
+	batch       store.RawBatch
 	pace        func() error
 	kept        store.KeptRanges
 	unconfirmed map[format.Stamp]uint64 // the epochs, by place

@@ -13,14 +13,14 @@ import (
 
 // A Batch gathers writes that are committed together.
 type Batch struct {
-	*pebble.Batch
+	RawBatch
 	buf    []byte
 	covers *Covers
 
 	// SpillTo, if set, takes the pages of layers once the batch has spillAfter bytes: see LayerWriter.spill.
-	SpillTo    *pebble.DB
+	SpillTo    Database
 	HasSpilled bool
-	spilled    *pebble.Batch
+	spilled    RawBatch
 	spillErr   error
 }
 
@@ -79,7 +79,7 @@ func (b *Batch) PutLeaves(line format.Frontier, leaves []byte) format.Frontier {
 }
 
 // NewBatch returns an empty one.
-func (db *DB) NewBatch() *Batch { return &Batch{Batch: db.Pebble.NewBatch(), covers: db.Covers} }
+func (db *DB) NewBatch() *Batch { return &Batch{RawBatch: db.Pebble.NewBatch(), covers: db.Covers} }
 
 // PutCheckpoint adds all of a checkpoint but its directories.
 func (b *Batch) PutCheckpoint(size uint64, vector format.Vector, tally format.Tally) {

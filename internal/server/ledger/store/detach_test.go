@@ -42,9 +42,9 @@ func TestALargeDirectoryIsDetachedWithNoBatch(t *testing.T) {
 		}
 		must(errors.Join(b.Commit(pebble.Sync), b.Close()))
 
-		before := db.Pebble.Metrics().WAL.BytesIn
+		before := Unwrap(db.Pebble).Metrics().WAL.BytesIn
 		must(db.Detach(layers.RootDir, 2))
-		if batched := db.Pebble.Metrics().WAL.BytesIn - before; batched > layers.PageBytes {
+		if batched := Unwrap(db.Pebble).Metrics().WAL.BytesIn - before; batched > layers.PageBytes {
 			t.Errorf("without %d files, batches had %d bytes", removed, batched)
 		}
 

@@ -15,15 +15,15 @@ const iteratorLife = time.Second
 // rewritten, so a cursor takes a new one now and then. It sees one state only if
 // it reads a snapshot, which keeps no more than the records that change.
 type ScanIterator struct {
-	*pebble.Iterator
-	source  pebble.Reader
+	Iterator
+	source  Reader
 	options *pebble.IterOptions
 	opened  time.Time
 	err     error
 }
 
 // NewScanIterator returns one that must be closed.
-func NewScanIterator(source pebble.Reader, o *pebble.IterOptions) (*ScanIterator, error) {
+func NewScanIterator(source Reader, o *pebble.IterOptions) (*ScanIterator, error) {
 	it, err := source.NewIter(o)
 	return &ScanIterator{source: source, options: o, Iterator: it, opened: time.Now()}, err
 }

@@ -50,7 +50,7 @@ func TestASlowScanLetsOldTablesGo(t *testing.T) {
 				write(0, records-1)
 				time.Sleep(iteratorLife)
 			case 20:
-				if pinned := db.Metrics().Table.ZombieSize; pinned > records*size/2 {
+				if pinned := Unwrap(db).Metrics().Table.ZombieSize; pinned > records*size/2 {
 					t.Errorf("the scan holds on to %d bytes of old tables", pinned)
 				}
 			}

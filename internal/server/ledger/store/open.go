@@ -95,7 +95,7 @@ func checkPebbleFormat(o Options) error {
 	return nil
 }
 
-func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
+func openDB(o Options, damaged func(error) error) (Database, error) {
 	if err := checkPebbleFormat(o); err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
 	if err != nil && !IsSystemError(err) {
 		return nil, damaged(err)
 	}
-	return db, err
+	return database{db}, err
 }
 
 // Open opens or creates the database in a folder, and reads none of its records.

@@ -49,7 +49,7 @@ func (db *DB) Err() error {
 
 // A DB is a handle on a ledger's database. It is safe for concurrent use.
 type DB struct {
-	Pebble  *pebble.DB
+	Pebble  Database
 	Options Options
 	// Reshaping is held to change what lies below the last checkpoint: to prune, and to store what was wanted.
 	Reshaping sync.Mutex
@@ -79,7 +79,7 @@ func (db *DB) Apart() *DB {
 // errMalformed is wrapped by the error of a record that cannot be decoded.
 var errMalformed = errors.New("a malformed record")
 
-func read(disk pebble.Reader, k []byte, v codec.Value) error {
+func read(disk Reader, k []byte, v codec.Value) error {
 	value, closer, err := disk.Get(k)
 	if err != nil {
 		return err
@@ -115,12 +115,12 @@ func Prefixed(prefix []byte) *pebble.IterOptions {
 
 // Scan visits each key that starts with prefix. visit must not keep the slices.
 // Unless r is a snapshot, it may see what is written meanwhile.
-func Scan(r pebble.Reader, prefix []byte, visit func(rest, value []byte) error) error {
+func Scan(r Reader, prefix []byte, visit func(rest, value []byte) error) error {
 	return scanWithin(r, Prefixed(prefix), func(k, value []byte) error { return visit(k[len(prefix):], value) })
 }
 
 // scanWithin is Scan for a range of keys.
-func scanWithin(r pebble.Reader, bounds *pebble.IterOptions, visit RecordFunc) error {
+func scanWithin(r Reader, bounds *pebble.IterOptions, visit RecordFunc) error {
 	it, err := NewScanIterator(r, bounds)
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ func (t *Target) Code(c *codec.Coder) {
 func (t *Target) Index() uint64 { return t.Entry.Index }
 
 // ReadTarget leaves the head's root empty.
-func ReadTarget(disk pebble.Reader) (*Target, error) {
+func ReadTarget(disk Reader) (*Target, error) {
 	var m Meta
 	if err := read(disk, Key(KeyMeta), &m); err != nil {
 		return nil, err
