@@ -18,14 +18,14 @@ type class int
 
 const (
 	timed  class = iota // It runs against the clock, beside others.
-	build               // Other jobs wait for it. It has no deadline, so it yields to those that run.
+	build               // Other jobs wait for it. It starts however busy the machine is.
 	filler              // Nothing waits for it, and it gets only the time that is left over.
 	store               // It runs against the clock with an S3 store, whose silence fails it. Others yield to it.
 	lone                // It measures what a load does to nodes, so it starts once the machine is quiet.
 )
 
 // niceness is how far each class yields to the others.
-var niceness = map[class]int{build: 10, filler: 19, store: -10}
+var niceness = map[class]int{filler: 19, store: -10}
 
 // A job is a command of one stage.
 type job struct {

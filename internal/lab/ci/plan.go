@@ -83,11 +83,11 @@ func (p *plan) jobs(stages []string) ([]*job, error) {
 			// By default the race detector maps its memory anew for every large allocation. On a virtual
 			// machine with a busy host that is many times slower than clearing it, which checks the same.
 			env := []string{"GORACE=clear_shadow_mmap_threshold=1073741824 atexit_sleep_ms=0"}
-			later = append(later, p.compile("race", true, p.links(suite{stage: stage, race: true, env: env, files: onDisk})))
+			later = append(later, p.links(suite{stage: stage, race: true, env: env, files: onDisk})...)
 		case "lint":
 			later = append(later, p.known(job{stage: stage, class: filler, args: []string{".ci/lint"}}))
 		case "ceph", "minio":
-			later = append(later, p.known(job{stage: stage, class: store, ownMounts: p.canMount, args: []string{".ci/" + stage, ".ci/s3"}}))
+			later = append(later, p.known(job{stage: stage, class: store, env: []string{p.programVariable()}, ownMounts: p.canMount, args: []string{".ci/" + stage, ".ci/s3"}}))
 		case "readme":
 			env := []string{"GOMAXPROCS=4", "GOFLAGS=" + os.Getenv("GOFLAGS") + " -p=4 -count=1"}
 			later = append(later, p.known(job{stage: stage, env: env, files: onDisk, ownMounts: p.canMount, args: []string{"go", "test", "./..."}}))
@@ -104,24 +104,23 @@ func (p *plan) jobs(stages []string) ([]*job, error) {
 		}
 	}
 	if len(later) > 0 {
-		first = append(first, p.compile("plain", false, []*job{p.buildProgram(later)}))
+		first = append(first, p.compile(slices.Contains(stages, "race"), later))
 	}
 	return first, nil
 }
 
-// compile fills the build cache, so that the later jobs do not each compile the same packages.
-func (p *plan) compile(name string, race bool, later []*job) *job {
-	args := []string{"go", "list", "-tags=slow", fmt.Sprint("-race=", race), "-export", "-f", "{{/* nothing */}}", "./..."}
-	return p.known(job{stage: "build", name: name, class: build, args: args, then: func(string) []*job { return later }})
-}
-
-// buildProgram builds what clustertest.Build would, once for all tests.
-func (p *plan) buildProgram(later []*job) *job {
-	const script = `mkdir -p "${0%/*}" && built=$(go tool -n forkguard.dev/forkguard/cmd/forkguard) && cp "$built" "$0"`
-	return &job{stage: "build", name: "program", class: build, args: []string{"sh", "-c", script, p.program()}, then: func(string) []*job { return later }}
+// compile builds the program, and fills the build cache so that the later jobs do not each compile the same packages.
+func (p *plan) compile(forRace bool, later []*job) *job {
+	const script = `compile() { go list -tags=slow "$@" -export ./... >/dev/null; }
+		if $1; then compile -race & else true & fi
+		compile && go build -o "$0" ./cmd/forkguard && wait $!`
+	args := []string{"sh", "-c", script, p.program(), fmt.Sprint(forRace)}
+	return &job{stage: "build", name: "all", class: build, args: args, then: func(string) []*job { return later }}
 }
 
 func (p *plan) program() string { return filepath.Join(p.scratch.work, "program", "forkguard") }
+
+func (p *plan) programVariable() string { return "FORKGUARD_TEST_PROGRAM=" + p.program() }
 
 // A suite is one run of both tiers of the Go tests, in real time.
 type suite struct {
@@ -168,7 +167,7 @@ func (p *plan) test(s suite, pkg, program, name string) *job {
 	if name != "" {
 		args = append(args, "-test.run=^"+name+"$")
 	}
-	env := append(slices.Clone(s.env), fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), 8)), "FORKGUARD_TEST_PROGRAM="+p.program())
+	env := append(slices.Clone(s.env), fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), 8)), p.programVariable())
 	return p.known(job{stage: s.stage, name: strings.TrimSpace(pkg + " " + name), dir: pkg, files: s.files, env: env, args: args, ownMounts: p.canMount, judge: judgeTests})
 }
 

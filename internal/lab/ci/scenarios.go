@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Lines that mark a script.
@@ -19,14 +20,13 @@ const (
 
 var limited = []string{"timeout", "--kill-after", "30", "420"}
 
-// scenarios returns the job that builds the program, after which the scripts and the Go tests of open bugs run.
+// scenarios returns a short job, after which the scripts and the Go tests of open bugs run.
 func (p *plan) scenarios() ([]*job, error) {
 	if !p.canMount {
 		fmt.Println("*** without root and /dev/fuse, THE SCENARIOS ARE NOT RUN ***")
 		return nil, nil
 	}
-	program := filepath.Join(p.scratch.work, "forkguard")
-	scripts, err := p.scripts(program)
+	scripts, err := p.scripts(p.program())
 	if err != nil {
 		return nil, err
 	}
@@ -39,9 +39,9 @@ func (p *plan) scenarios() ([]*job, error) {
 		return nil, nil
 	}
 	// One script builds an old release, and has no network to fetch its modules with.
-	script := `go build -o "$0" ./cmd/forkguard && git archive ee36c88 go.mod go.sum | tar -xC "$1" --one-top-level=old && go -C "$1/old" mod download`
-	return []*job{p.known(job{stage: "build", name: "forkguard", class: build, args: []string{"sh", "-c", script, program, p.scratch.work},
-		then: func(string) []*job { return all }})}, nil
+	script := `git archive ee36c88 go.mod go.sum | tar -xC "$0" --one-top-level=old && go -C "$0/old" mod download`
+	return []*job{{stage: "build", name: "old modules", class: build, usual: cost{wall: time.Hour}, args: []string{"sh", "-c", script, p.scratch.work},
+		then: func(string) []*job { return all }}}, nil
 }
 
 func (p *plan) scripts(program string) (jobs []*job, err error) {
@@ -98,7 +98,7 @@ func (p *plan) openBugs() (jobs []*job, err error) {
 					name = match[1]
 					continue
 				}
-				jobs = append(jobs, p.known(job{stage: "scenarios", name: name, files: onDisk, ownMounts: true, env: []string{"FORKGUARD_OPEN_BUGS=1"}, judge: judgeOpenBug,
+				jobs = append(jobs, p.known(job{stage: "scenarios", name: name, files: onDisk, ownMounts: true, env: []string{"FORKGUARD_OPEN_BUGS=1", p.programVariable()}, judge: judgeOpenBug,
 					args: slices.Concat(limited, []string{"go", "test", "-tags=slow", "-vet=off", "-count=1", "-v", "-run", "^" + name + "$", pkg})}))
 			}
 		}
