@@ -26,8 +26,8 @@ const (
 var (
 	// testEnd matches the line with which a Go test, not a subtest, ends.
 	testEnd = regexp.MustCompile(`(?m)^--- (PASS|FAIL|SKIP): `)
-	// chatter matches the lines that -test.v adds about what did not fail.
-	chatter = regexp.MustCompile(`(?m)^(=== | *--- (PASS|SKIP): ).*\n`)
+	// chatter matches the lines that go test prints about what did not fail.
+	chatter = regexp.MustCompile(`(?m)^(=== | *--- (PASS|SKIP): |ok  \t|\?   \t).*\n`)
 )
 
 // linesShown is how much of each end of a failure's output is printed.
