@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -94,6 +95,23 @@ func TestTheLogOfATreeSkipsWhatLeftItAlone(t *testing.T) {
 		}
 		if _, after, _ := alice.Traffic(); received > (after-before)*3/4 {
 			t.Errorf("the quiet directory's log took %d bytes, and the busy one's %d", received, after-before)
+		}
+	})
+}
+
+func TestTheLogOfATreeEndsAtAHorizonThatMovesMeanwhile(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		lab := inproc.Start(t, 1, "alice")
+		alice := as(t, lab, "alice")
+		alice.apply(client.Mkdir("/d", none))
+		log := alice.Log("/d")
+		log.Progress = sync.OnceFunc(func() { alice.expireHistory(lab) })
+		err := log.EachChange(alice.ctx, 0, func(c client.RecentChange) bool {
+			t.Errorf("%+v has not expired", c)
+			return true
+		})
+		if err != nil || log.Horizon == 0 {
+			t.Errorf("the horizon is %d: %v", log.Horizon, err)
 		}
 	})
 }

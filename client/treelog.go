@@ -19,32 +19,56 @@ func (l *Log) EachChange(ctx context.Context, since uint64, visit func(RecentCha
 	if err != nil {
 		return err
 	}
-	oldest := l.client.firstEpoch()
-	if l.client.keys.token == nil {
-		retention, err := l.client.Retention(ctx)
-		if err != nil {
-			return err
-		}
-		oldest = max(oldest, retention.Horizon)
-	}
-	if since < oldest && oldest > 1 {
-		l.Horizon = oldest
-	}
-	to, err := l.stateAt(ctx, now.epoch)
-	if err == nil && to.Answer == nil {
+	w := treeLog{Log: l, visit: visit}
+	if w.rest, err = l.stateAt(ctx, now.epoch); err == nil && w.rest.Answer == nil {
 		err = errNotReader
 	}
-	if since = max(since, oldest); err != nil || since >= now.epoch {
-		return fail("log", l.path, err)
-	}
-	from, err := l.stateAt(ctx, since)
 	if err == nil {
-		err = l.eachBetween(ctx, &from, &to, visit)
+		err = w.eachAfterEpoch(ctx, since)
 	}
 	if err == errEnough {
 		return nil
 	}
 	return fail("log", l.path, err)
+}
+
+// A treeLog is one call of EachChange.
+type treeLog struct {
+	*Log
+	visit func(RecentChange) bool
+	rest  answer // the changes up to here are still to be visited
+}
+
+// eachAfterEpoch begins again, with what is left, if the horizon moves meanwhile.
+func (l *treeLog) eachAfterEpoch(ctx context.Context, since uint64) error {
+	for tried := uint64(0); ; {
+		oldest := l.client.firstEpoch()
+		if l.client.keys.token == nil {
+			retention, err := l.client.Retention(ctx)
+			if err != nil {
+				return err
+			}
+			oldest = max(oldest, retention.Horizon)
+		}
+		if since < oldest && oldest > 1 {
+			l.Horizon = oldest
+		}
+		first := max(since, oldest)
+		if first >= l.rest.epoch {
+			return nil
+		}
+		if first == tried {
+			return ErrExpired
+		}
+		tried = first
+		from, err := l.stateAt(ctx, first)
+		if err == nil {
+			err = l.eachAfter(ctx, from)
+		}
+		if !errors.Is(err, ErrExpired) {
+			return err
+		}
+	}
 }
 
 // stateAt returns no Answer for an epoch in which this device could not look at the path.
@@ -60,29 +84,32 @@ func (l *Log) stateAt(ctx context.Context, epoch uint64) (answer, error) {
 	return a, err
 }
 
-func (l *Log) eachBetween(ctx context.Context, from, to *answer, visit func(RecentChange) bool) error {
+// eachAfter visits the rest as far back as a state.
+func (l *treeLog) eachAfter(ctx context.Context, from answer) error {
+	to := l.rest
 	isKnown := from.Answer != nil && to.Answer != nil
-	length := to.epoch - from.epoch
-	switch {
-	case isKnown && untouched(from, to):
-		return nil
+	switch length := to.epoch - from.epoch; {
+	case isKnown && untouched(&from, &to):
 	case isKnown && from.Status != format.OK && to.Status != format.OK && length > shortStretch && !l.Exhaustive:
 		l.addUnproven(Stretch{from.epoch + 1, to.epoch})
-		return nil
 	case isKnown && length <= watchEpochs:
-		return l.eachInRecords(ctx, from, to, visit)
+		if err := l.eachInRecords(ctx, &from, &to); err != nil {
+			return err
+		}
 	case to.Answer == nil && from.Answer == nil || length == 1:
 		l.Hidden = max(l.Hidden, to.epoch)
-		return nil
+	default:
+		middle, err := l.stateAt(ctx, from.epoch+length/2)
+		if err == nil {
+			err = l.eachAfter(ctx, middle)
+		}
+		if err != nil {
+			return err
+		}
+		return l.eachAfter(ctx, from)
 	}
-	middle, err := l.stateAt(ctx, from.epoch+length/2)
-	if err == nil {
-		err = l.eachBetween(ctx, &middle, to, visit)
-	}
-	if err == nil {
-		err = l.eachBetween(ctx, from, &middle, visit)
-	}
-	return err
+	l.rest = from
+	return nil
 }
 
 // addUnproven joins a stretch to the later one that it touches.
@@ -94,11 +121,11 @@ func (l *Log) addUnproven(s Stretch) {
 	}
 }
 
-func (l *Log) eachInRecords(ctx context.Context, from, to *answer, visit func(RecentChange) bool) error {
+func (l *treeLog) eachInRecords(ctx context.Context, from, to *answer) error {
 	w := &Watcher{client: l.client, path: l.path, seen: *to, reported: from.epoch, oldestPolicy: from.policy.Number, hadLinks: from.holdsLinks()}
 	changes, err := w.changesUpTo(ctx, to.epoch)
 	for _, change := range slices.Backward(changes) {
-		if !visit(change) {
+		if !l.visit(change) {
 			return errEnough
 		}
 	}

@@ -21,6 +21,7 @@ func TestDatesAndTheLogOfATree(t *testing.T) {
 	s.prints(`alice log -r /docs --since first | cut -f3-`, later)
 	s.prints(`alice log -r /docs --since 7d | cut -f3-`, later+"alice\twrite\t/docs/plan\nalice\tmkdir\t/docs\n")
 	s.prints(`alice log -r / -n 1 | cut -f3-; alice log /docs/plan --since first | wc -l; alice snapshot add last >/dev/null; alice log -r /docs --since last`, "bob\twrite\t/other\n1\n")
+	s.exits(1, "alice log -r /docs --since 20270110", "epochs go from")
 	s.exits(1, "alice log -r /nothing --since 7d", "no such file")
 	s.prints(`export FORKGUARD_TOKEN=$(alice token create --shared-keys /docs); echo three | forkguard put - /docs/plan
 		forkguard log -r /docs --since 7d | cut -f3-; sleep 1; forkguard cat --at 1s /docs/plan`, "alice\twrite\t/docs/plan\nthree\n")

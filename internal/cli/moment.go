@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -66,7 +67,11 @@ func (a *app) epochBefore(ctx context.Context, c *client.Client, since string) (
 		return 0, nil
 	}
 	if epoch, err := strconv.ParseUint(since, 10, 64); err == nil {
-		return epoch, nil
+		now, err := c.ViewOf(ctx)
+		if err == nil && epoch > now.Epoch() { // as a date with no dashes would be
+			err = fmt.Errorf("epochs go from 1 to %d so far", now.Epoch())
+		}
+		return epoch, err
 	}
 	if !isTime(since) {
 		v, err := c.ViewSnapshot(ctx, since)
