@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -29,6 +30,7 @@ type keyring struct {
 	editsPerPart     int
 	debt             keyDebt
 	offers           offerBook
+	zonesFound       atomic.Uint64 // counts the changes to zones
 
 	mu           sync.Mutex
 	zones        map[format.RuleID]*secret.Zone
@@ -111,6 +113,7 @@ func (k *keyring) chainTo(ctx context.Context, p *state.Policy, key *format.Zone
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.zones[key.Zone] = keys
+	k.zonesFound.Add(1)
 	return keys, nil
 }
 

@@ -4,11 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"path"
-	"sync"
-	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
 )
 
@@ -74,23 +71,11 @@ func (c *Client) Prefetch(ctx context.Context, info *Info) error {
 // unknownTree is no directory's hash.
 var unknownTree = [32]byte{1}
 
-// maxPlaces bounds the paths whose tags are remembered.
-const maxPlaces = 4096
-
-// walking is what a client keeps once it has been used to walk.
-type walking struct {
-	begun atomic.Bool
-
-	mu     sync.Mutex
-	policy *state.Policy
-	places map[string]place // under that policy
-}
-
 // walkedMemo is where the cache keeps the entries that leases knew, as the servers have them.
 var walkedMemo = format.Hash(sha256.Sum256([]byte("forkguard: walked entries")))
 
 func (c *Client) walker(withDir bool) *View {
-	if !c.walking.begun.Load() && !c.walking.begun.Swap(true) {
+	if !c.hasWalked.Load() && !c.hasWalked.Swap(true) {
 		c.device.LoadWalked(c.cache.Memo(walkedMemo))
 	}
 	return &View{client: c, walks: true, withDir: withDir}
@@ -98,37 +83,10 @@ func (c *Client) walker(withDir bool) *View {
 
 // keepWalked leaves the entries that are known to the next client on this home. The device is closed.
 func (c *Client) keepWalked() {
-	if !c.walking.begun.Load() {
+	if !c.hasWalked.Load() {
 		return
 	}
 	if dump := c.device.DumpWalked(); dump != nil {
 		c.cache.PutMemo(walkedMemo, dump)
 	}
-}
-
-// locateAgain is keyring.locate that remembers its answers for a walker, who asks about each path many times.
-func (c *Client) locateAgain(ctx context.Context, p *state.Policy, at string) (place, error) {
-	w := &c.walking
-	if !w.begun.Load() || c.keys.token != nil { // A token can get keys under one policy.
-		return c.keys.locate(ctx, p, at)
-	}
-	w.mu.Lock()
-	located, known := w.places[at]
-	known = known && w.policy == p
-	w.mu.Unlock()
-	if known {
-		return located, nil
-	}
-	located, err := c.keys.locate(ctx, p, at)
-	if err != nil || located.isStandIn {
-		return located, err
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.policy != p || len(w.places) == maxPlaces {
-		w.policy = p
-		w.places = map[string]place{}
-	}
-	w.places[at] = located
-	return located, nil
 }
