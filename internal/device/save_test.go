@@ -26,6 +26,20 @@ func (s *stage) wantOriginalKept(copying, deleting *PendingUpdate) {
 	}
 }
 
+func TestASavesOutcomeTakesOneEntryOfTheJournal(t *testing.T) {
+	s := newStage(t)
+	s.save(fx.Write("first", 1))
+	p := s.submit(fx.Write("second", 1))
+	before := s.bob.journal.entries()
+	saved := fx.Must(s.wait(p))
+	if added := s.bob.journal.entries() - before; added != 1 {
+		t.Errorf("it took %d", added)
+	}
+	if onDisk := s.afterPowerCut(); onDisk.FinishedSize < saved.Size {
+		t.Errorf("a save at size %d left %d on disk", saved.Size, onDisk.FinishedSize)
+	}
+}
+
 func TestNewKeysReviveNoUpdateThatFollowedALostOne(t *testing.T) {
 	s := moveStage(t)
 	copying, deleting := s.submit(fx.Write("copy", 1)), s.submit(fx.Do(format.Remove, "original"))
