@@ -156,11 +156,13 @@ func (c *RPCClient) Call(ctx context.Context, kind Kind, request, result codec.V
 
 	// Sending blocks if the peer has stopped reading, and ctx must still count.
 	failed := make(chan error, 1)
-	go func() {
-		if err := c.conn.Send(kind, call); err != nil {
-			failed <- err
-		}
-	}()
+	if !c.conn.TrySend(kind, call) {
+		go func() {
+			if err := c.conn.Send(kind, call); err != nil {
+				failed <- err
+			}
+		}()
+	}
 	var a answer
 	select {
 	case a = <-ch:

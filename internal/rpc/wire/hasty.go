@@ -20,14 +20,26 @@ func (c *Conn) TrySend(kind Kind, v codec.Value) bool {
 	if c.writing || c.err != nil || c.enqueue(kind, v) != nil {
 		return false
 	}
+	if len(c.queued.bytes) > maxHasty {
+		c.flushInBackground(s)
+		return true
+	}
 	out := c.queued
 	c.queued = nil
 	s.setHasty(true)
 	_, c.err = c.stream.Write(out.bytes)
 	out.release()
-	if isAllWritten := s.setHasty(false); isAllWritten {
-		return true
+	if isAllWritten := s.setHasty(false); !isAllWritten {
+		c.flushInBackground(s)
 	}
+	return true
+}
+
+// The kernel seldom has room for more than maxHasty bytes, and the rest would have to be copied.
+const maxHasty = 256 << 10
+
+// flushInBackground writes what the socket has kept, and then all that is queued. It is called with c.mu held.
+func (c *Conn) flushInBackground(s *hastySocket) {
 	c.writing = true
 	go func() {
 		_, err := s.Write(nil)
@@ -36,7 +48,6 @@ func (c *Conn) TrySend(kind Kind, v codec.Value) bool {
 		c.err = err
 		c.flush()
 	}()
-	return true
 }
 
 // A hastySocket lies beneath TLS, which cannot go on after a partial write. While it is hasty,

@@ -7,7 +7,12 @@ import (
 
 // The test hangs if TrySend waits for the peer.
 func TestTrySendNeverWaitsAndKeepsTheOrder(t *testing.T) {
-	frame := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 1+i*7919%60_000) }
+	frame := func(i int) []byte {
+		if i%100 == 99 {
+			return bytes.Repeat([]byte{byte(i)}, maxHasty)
+		}
+		return bytes.Repeat([]byte{byte(i)}, 1+i*7919%60_000)
+	}
 	mayRead, received := make(chan struct{}), make(chan []byte)
 	c := connect(t, func(c *Conn) {
 		<-mayRead
