@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 
-	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 )
@@ -20,8 +19,7 @@ type DirEntry struct {
 
 // Decode sets e to the entry, and returns it.
 func (c *DirEntry) Decode(e *format.Entry) *format.Entry {
-	*e = format.Entry{}
-	_ = codec.Decode(c.Value, e) // see decodeEntry
+	*e = decodeEntry(c.Value)
 	return e
 }
 
