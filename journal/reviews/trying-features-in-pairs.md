@@ -4,11 +4,11 @@ Date: 2027-01-10. An independent test of `bf31d017`, and of what landed in the h
 
 ## What broke
 
-Each has a scenario of that name. The [known issues](../../docs/known-issues.md) say which are still open.
+Each has a scenario of that name. All were fixed within the hour, and I saw their scripts pass.
 
 | kind | scenario | cause |
 | --- | --- | --- |
-| loss | `one-disk-at-two-mount-points-loses-blocks` | Two pack stores wrote one folder, and all ten saved files were gone. Only the paths' text was compared |
+| loss | `one-disk-at-two-mount-points-loses-blocks` | Two pack stores wrote one folder, and three of ten saved files were gone. A mistake in my first script made that all ten. Only the paths' text was compared |
 | loss of the local copy | `sync-empties-a-folder-whose-directory-is-replaced-during-the-run` | The directory's ID was checked only in the first round |
 | loss from the tree | `sync-deletes-the-original-of-a-lost-deferred-copy`, `gateway-deletes-the-original-of-a-lost-deferred-copy` | Each command that removes must ask about losses itself, and the new ones did not |
 | leak | `sync-publishes-a-private-directory-that-is-rotated`, `sync-publishes-an-edited-file-of-a-rotated-private-directory` | Any directory of the name passed for the private one. The first fix knew only unchanged files |
@@ -49,3 +49,8 @@ Most have one shape: a guard that was written for a short command, or for one mo
 I read each changed script, and agree with [the earlier review](reviewing-the-tests-that-changed-after-2f4f95cf.md). Those that ask less follow a refusal or a limit that it judged, and assert that.
 `a-forked-unattended-job-succeeds` was expected to fail. Its successor, `no-token-is-unattended-unless-its-maker-says-so`, demands the refusal, and a note that shows the fork.
 Two became stricter: the recorders now run with every rule.
+
+## Later changes of tests, and limits
+
+Agreed: CI's one queue, three tests that moved or joined the slow tier, the mended script of the two mount points, and the gateway's lack of shared locks.
+Not agreed as a limit: `sync` cannot rename a directory under a full quota of files. One update could do that, so it is a small open bug.
