@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 func (x *exchange) get(w http.ResponseWriter, name string) error {
@@ -74,6 +75,20 @@ func (d *download) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	return n, err
+}
+
+// largestRead is about a leaf.
+const largestRead = 1 << 20
+
+// ReadFrom asks for all of a short range at once. Each of io.Copy's reads of 32 KB would take a round trip.
+func (d *download) ReadFrom(r io.Reader) (int64, error) {
+	size := int64(largestRead)
+	if limited, ok := r.(*io.LimitedReader); ok {
+		size = max(1, min(size, limited.N))
+	}
+	var loan bufpool.Buffers
+	defer loan.Release()
+	return io.CopyBuffer(struct{ io.Writer }{d}, r, loan.Get(int(size)))
 }
 
 func (d *download) WriteHeader(status int) { d.status = status }

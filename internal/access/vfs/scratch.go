@@ -56,31 +56,32 @@ func (s *scratch) checkRoom(bytes int64) error {
 	return nil
 }
 
-// takeSlot returns the offset of room for a block.
-func (s *scratch) takeSlot() (slot int64, err error) {
-	if err := s.checkRoom(spillBlock); err != nil {
-		return 0, err
+// takeSlots returns the offsets of room for some blocks.
+func (s *scratch) takeSlots(count int) (slots []int64, err error) {
+	if err := s.checkRoom(int64(count) * spillBlock); err != nil {
+		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.file == nil {
 		file, err := os.CreateTemp(s.home, "draft")
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		if err := os.Remove(file.Name()); err != nil {
 			file.Close()
-			return 0, err
+			return nil, err
 		}
 		s.file = file
 	}
-	if last := len(s.free) - 1; last >= 0 {
-		slot = s.free[last]
-		s.free = s.free[:last]
-		return slot, nil
+	for range count {
+		if last := len(s.free) - 1; last >= 0 {
+			slots, s.free = append(slots, s.free[last]), s.free[:last]
+		} else {
+			slots, s.end = append(slots, s.end), s.end+spillBlock
+		}
 	}
-	s.end += spillBlock
-	return s.end - spillBlock, nil
+	return slots, nil
 }
 
 // freeSlots gives the room of some slots back to the disk.

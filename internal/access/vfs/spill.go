@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/bufpool"
 )
 
 // spillBlock is how many bytes of a spillFile share a checksum, and a slot of the scratch file.
@@ -59,7 +61,7 @@ func (b spilled) crypt(to, from []byte, offset int) {
 type spillFile struct {
 	scratch *scratch
 
-	// mu is held to write a block, or to read one. A stream reads beside the draft's writer.
+	// mu is held to change a block, or to read one. A stream reads beside the draft's one writer.
 	mu     sync.RWMutex
 	blocks map[int64]spilled // by their offsets in the draft
 	end    int64             // of the last of them, or more
@@ -89,6 +91,10 @@ func (s *spillFile) WriteAt(p []byte, off int64) (done int, err error) {
 	for done < len(p) && err == nil {
 		at := off + int64(done)
 		within := int(at % spillBlock)
+		if whole := (len(p) - done) / spillBlock * spillBlock; within == 0 && whole > 0 && s.addBlocks(p[done:][:whole], at) {
+			done += whole
+			continue
+		}
 		part := p[done:min(len(p), done+spillBlock-within)]
 		var n int
 		n, err = s.writeInBlock(part, at-int64(within), within)
@@ -97,17 +103,57 @@ func (s *spillFile) WriteAt(p []byte, off int64) (done int, err error) {
 	return done, err
 }
 
+// spillRun is how many blocks are encrypted for one write. They stay in a core's own cache.
+const spillRun = 4
+
+// addBlocks writes whole blocks beyond the end, or none of them. No stream can be reading those, so it need not wait for one.
+func (s *spillFile) addBlocks(p []byte, start int64) bool {
+	s.mu.RLock()
+	isBeyond := start >= s.end
+	s.mu.RUnlock()
+	if !isBeyond {
+		return false
+	}
+	slots, err := s.scratch.takeSlots(len(p) / spillBlock)
+	if err != nil {
+		return false
+	}
+	var loan bufpool.Buffers
+	defer loan.Release()
+	encrypted := loan.Get(spillRun * spillBlock)
+	blocks := make([]spilled, len(slots))
+	for first, i := 0, 0; i < len(slots); i++ {
+		text := p[i*spillBlock:][:spillBlock]
+		blocks[i] = spilled{slots[i], spillBlock, crc32.Checksum(text, castagnoli), lastSpillNonce.Add(1)}
+		blocks[i].crypt(encrypted[(i-first)*spillBlock:], text, 0)
+		if next := i + 1; next == len(slots) || next-first == spillRun || slots[next] != slots[i]+spillBlock {
+			if _, err := s.scratch.file.WriteAt(encrypted[:(next-first)*spillBlock], slots[first]); err != nil {
+				s.scratch.freeSlots(slots)
+				return false
+			}
+			first = next
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, block := range blocks {
+		s.blocks[start+int64(i)*spillBlock] = block
+	}
+	s.end = start + int64(len(p))
+	return true
+}
+
 // writeInBlock makes one write to the block at start, which may be short.
 func (s *spillFile) writeInBlock(p []byte, start int64, within int) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	block, exists := s.blocks[start]
 	if !exists {
-		var err error
-		if block.slot, err = s.scratch.takeSlot(); err != nil {
+		slots, err := s.scratch.takeSlots(1)
+		if err != nil {
 			return 0, err
 		}
-		block.nonce = lastSpillNonce.Add(1)
+		block.slot, block.nonce = slots[0], lastSpillNonce.Add(1)
 		s.blocks[start] = block
 		s.end = max(s.end, start+spillBlock)
 	}
