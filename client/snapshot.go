@@ -7,6 +7,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -77,12 +78,14 @@ func (c *Client) ViewSnapshot(ctx context.Context, name string) (*View, error) {
 func noSnapshot(name string) error { return because(ErrNotExist, "there is no snapshot %q", name) }
 
 // A name starts with a letter, so that it cannot be taken for an epoch.
-var snapshotName = regexp.MustCompile(`^\pL[\pL\d._:-]{0,62}$`)
+var snapshotName = sync.OnceValue(func() *regexp.Regexp { // It takes milliseconds to compile, which every command would wait.
+	return regexp.MustCompile(`^\pL[\pL\d._:-]{0,62}$`)
+})
 
 // AddSnapshot names the tree as v shows it. Servers see the name. For
 // administrators, since it keeps everyone's files from being freed.
 func (c *Client) AddSnapshot(ctx context.Context, name string, v *View) error {
-	if !snapshotName.MatchString(name) {
+	if !snapshotName().MatchString(name) {
 		return fail("snapshot", name, because(ErrInvalid, "a name is a letter and then up to 62 letters, digits and . _ : -"))
 	}
 	root, err := v.query(ctx, "/", format.Query{Kind: format.Stat}, device.ReadRequest{})

@@ -100,8 +100,7 @@ func (r *run) recall(ctx context.Context, dir *plan.Entry, prefix string) bool {
 	if agreed.Kind != plan.Dir || !agreed.Mark.Flag || agreed.Sum != dir.Now[plan.Saved].Sum {
 		return false
 	}
-	// Colluding users can forge a hash above a protected directory.
-	if chain, err := r.client.ChainOf(ctx, r.remote(prefix+"_")); chain != 0 || err != nil {
+	if r.mayBeForged(ctx, prefix) {
 		return false
 	}
 	for _, e := range dir.Children {
@@ -117,6 +116,12 @@ func (r *run) recall(ctx context.Context, dir *plan.Entry, prefix string) bool {
 		}
 	}
 	return true
+}
+
+// mayBeForged reports whether a directory is protected. Colluding users can forge the hashes above such a one.
+func (r *run) mayBeForged(ctx context.Context, prefix string) bool {
+	chain, err := r.client.ChainOf(ctx, r.remote(prefix+"_"))
+	return chain != 0 || err != nil
 }
 
 func (r *run) listDir(ctx context.Context, dir *plan.Entry, prefix string, info *client.Info) error {

@@ -46,6 +46,10 @@ func (r *run) adoptRecord(local *scanned) error {
 	generation := r.client.Status().Generation
 	writes, err := known.memos.writes(known.origin)
 	isSameLock := here.lock == known.origin.lock || here.lockTime == known.origin.lockTime && here.lockTime != 0
+	isReplaced := r.saved.tree == nil || r.saved.tree.Top().ID != known.id
+	if isReplaced && !known.isNew {
+		known.load()
+	}
 	switch {
 	case known.isNew, r.Anew:
 		clear(known.private)
@@ -57,7 +61,7 @@ func (r *run) adoptRecord(local *scanned) error {
 		r.Say("the file system has gone back to an earlier state since the last sync" + keepsAll)
 	case writes < known.origin.writes: // The servers may have gone back with it, and no alarm would say so.
 		r.Say("this device's home is from before the last sync" + keepsAll)
-	case len(known.top.Children) > 0 && (r.saved.tree == nil || r.saved.tree.Top().ID != known.id):
+	case isReplaced && len(known.top.Children) > 0:
 		return r.errReplaced()
 	case !isSameLock || writes > known.origin.writes+1: // A kill can come between the home's count and one write.
 		return r.adoptCopy(local, here)
@@ -94,6 +98,7 @@ func (r *run) askIfSameTop(ctx context.Context) error {
 
 // adoptCopy is for a folder that has been copied or restored. That may still be going on, and its files may be older than its record.
 func (r *run) adoptCopy(local *scanned, here origin) error {
+	r.record.load()
 	if err := r.enter(local); err != nil {
 		return err
 	}

@@ -34,8 +34,10 @@ type record struct {
 	generation uint32
 	origin     origin
 	memos      memos
-	private    map[string]bool // see private.go
-	top        *plan.Entry
+	private    map[string]bool  // see private.go
+	summary    summary          // of the first frame
+	top        *plan.Entry      // nil until load
+	undecoded  *decoder         // that has top
 	swaps      map[string]*swap // by slot, for as long as they may have files in the corner
 
 	mu      sync.Mutex
@@ -45,8 +47,8 @@ type record struct {
 	file    *os.File        // for appending, or nil
 }
 
-// recordFormat opens the first frame.
-const recordFormat = 1
+// recordFormat opens the first frame. Format 1 has no summary.
+const recordFormat = 2
 
 // The kinds of notes.
 const (
@@ -78,10 +80,11 @@ func (r *run) readRecord() error {
 		}
 		return nil
 	}
-	if format := first.number(); format != recordFormat {
+	format := first.number()
+	if format > recordFormat {
 		return fmt.Errorf("%s has format %d, which is a later release's", r.local(recordFile), format)
 	}
-	r.record.decode(first)
+	r.record.decode(first, format)
 	r.record.isDirty = len(rest) > 0
 	for notes, rest := r.record.unseal(rest); notes != nil; notes, rest = r.record.unseal(rest) {
 		r.record.origin.writes = notes.number()
@@ -110,7 +113,7 @@ func (r *record) seal(plain []byte) []byte {
 	return r.box.Seal(binary.AppendUvarint(nil, uint64(len(plain)+r.box.Overhead())), nil, plain, frameContext)
 }
 
-func (r *record) decode(d *decoder) {
+func (r *record) decode(d *decoder, format uint64) {
 	r.isNew, r.path, r.id, r.generation = false, d.text(), d.number(), uint32(d.number())
 	r.origin = origin{name: d.text(), writes: d.number(), lock: d.text(), lockTime: int64(d.number())}
 	for range d.number() {
@@ -120,11 +123,23 @@ func (r *record) decode(d *decoder) {
 	for range d.number() {
 		r.private[d.text()] = true
 	}
-	r.top = new(plan.Entry)
-	d.entry(r.top)
+	if format > 1 {
+		r.summary = summary{digest{d.number(), d.number()}, [32]byte(d.take(32))}
+	}
+	r.undecoded = d
+}
+
+// load comes before any use of the tree.
+func (r *record) load() {
+	if r.top == nil {
+		r.top = new(plan.Entry)
+		r.undecoded.entry(r.top)
+	}
+	r.undecoded = nil
 }
 
 func (r *run) replay(notes *decoder) error {
+	r.record.load()
 	for len(notes.rest) > 0 {
 		switch notes.number() {
 		case noteAgreed:
@@ -319,6 +334,11 @@ func (r *record) save() error {
 	for dir := range r.private {
 		whole.text(dir)
 	}
+	r.load()
+	summary := r.summarize()
+	whole.number(summary.local[0])
+	whole.number(summary.local[1])
+	whole = append(whole, summary.saved[:]...)
 	whole.entry(r.top)
 	r.close()
 	err := r.syncDirs(r.touched)

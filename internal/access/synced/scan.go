@@ -27,6 +27,7 @@ const maxScanners = 16
 type scanned struct {
 	infos   []fs.FileInfo
 	below   []*scanned // for each of infos that is a directory, and not excluded
+	digest  digest     // of infos
 	err     error      // why it is not to be looked into
 	isAlien bool       // it is on another disk
 }
@@ -59,6 +60,7 @@ func (s *scanner) read(d *scanned, name string) {
 	if d.infos, d.err = s.readDir(name); d.err != nil {
 		return
 	}
+	d.digest = s.digestDir(strings.TrimPrefix(name+"/", "./"), d.infos)
 	d.below = make([]*scanned, len(d.infos))
 	for i, info := range d.infos {
 		if !info.IsDir() || isReserved(info.Name()) {

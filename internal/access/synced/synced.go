@@ -136,6 +136,11 @@ func (r *run) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.isCalm(ctx, local) {
+		r.reached("nothing to plan")
+		return nil
+	}
+	r.record.load()
 	for number := 1; ; number++ {
 		steps, err := r.look(ctx, local)
 		if err != nil {
