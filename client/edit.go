@@ -26,12 +26,15 @@ const maxCachedEdit = 8 << 20
 // Rewrite is [Client.Upload] for a new version of f, to be written at path. Of
 // a large file it reads and sends only the segments of 16 KB that the edit touches, and
 // holes take no room. Those of a small edit are sent with its update.
-// While there is any quota, it sends each block of about 1 MB that it touches.
+// While there is any quota, a file that has had many edits may send a block of about 1 MB once, and 64 KB for each later edit of that.
 func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, error) {
-	return f.rewrite(ctx, path, e, f.client.KnowsOfQuotas())
+	if f.client.KnowsOfQuotas() {
+		return f.rewrite(ctx, path, e, sliceWithinQuota)
+	}
+	return f.rewrite(ctx, path, e, sliceFreely)
 }
 
-func (f *File) rewrite(ctx context.Context, path string, e Edit, wholeLeaves bool) (*Content, error) {
+func (f *File) rewrite(ctx context.Context, path string, e Edit, s slicing) (*Content, error) {
 	c := f.client
 	place, err := c.locate(ctx, path)
 	if err == nil {
@@ -46,7 +49,7 @@ func (f *File) rewrite(ctx context.Context, path string, e Edit, wholeLeaves boo
 			return content.Base{}, err
 		}
 		base := f.base(path, at.zone)
-		base.WholeLeaves = wholeLeaves
+		base.WholeLeaves, base.IsCounted = s == sliceNothing, s == sliceWithinQuota
 		return base, nil
 	}
 	alive := c.keepAlive(ctx)
@@ -73,7 +76,7 @@ func (f *File) rewrite(ctx context.Context, path string, e Edit, wholeLeaves boo
 		return nil, fail("upload", path, err)
 	}
 	edited := &Content{ref: ref, block: block, unsent: unsent, uploadedFor: new(originAt(place.tags))}
-	if !wholeLeaves {
+	if s == sliceFreely {
 		edited.savedAs = new(atomic.Pointer[Content])
 	}
 	return edited, nil

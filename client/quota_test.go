@@ -151,6 +151,7 @@ func testAFileCannotClaimToBeSmallerThanItsBlocks(t *testing.T) {
 			writer.ok(err)
 			writer.is(writer.try(client.Write(name, content.Claiming(size*9/10), none)), client.ErrNotSaved)
 			writer.apply(client.Write(name, content, none))
+			writer.is(writer.try(client.Write(name, content.Claiming(size*9/10), none)), client.ErrNotSaved) // The node now knows their sizes.
 		}
 	}
 }

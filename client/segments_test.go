@@ -216,6 +216,27 @@ func testAFileThatWasEditedBeforeAnyQuotaCanBeEditedCopiedAndRestoredUnderOne(t 
 	bob.verifies("/f", was)
 }
 
+func TestASmallWriteUnderAQuotaMovesLittle(t *testing.T) {
+	faketime.Test(t, testASmallWriteUnderAQuotaMovesLittle)
+}
+
+func testASmallWriteUnderAQuotaMovesLittle(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 1 << 30}, "bob"))
+	data := []byte(noiseText(1, 12<<20))
+	bob.apply(bob.file("/f", string(data)))
+	var dear []int
+	for round := range 40 { // The nodes allow for about eight segments. A leaf or two must then be stored anew.
+		if sent, _ := bob.traffic(func() { bob.overwrite("/f", data, 5<<20+round%20*(33<<10), 1) }); sent > 128<<10 {
+			dear = append(dear, round)
+		}
+	}
+	if len(dear) > 10 || len(dear) > 0 && dear[0] < 4 {
+		t.Errorf("these writes sent over 128 KB: %v", dear)
+	}
+	alice.verifies("/f", data)
+}
+
 func TestAnEditIsSavedThoughTheFirstQuotaOvertakesIt(t *testing.T) {
 	faketime.Test(t, testAnEditIsSavedThoughTheFirstQuotaOvertakesIt)
 }

@@ -8,17 +8,33 @@ import (
 	"forkguard.dev/forkguard/internal/device/content"
 )
 
-// An edit leaves the segments that it has replaced in their leaves. A quota would not count those, and a purge
-// would not erase them. So for both, such leaves are stored anew.
+// An edit leaves the segments that it has replaced in their leaves. A quota does not count those, so nodes then allow only
+// a few. A purge would not erase them. So for both, such leaves are stored anew.
 
-// withWholeLeaves returns f's bytes with no leaf that is only partly used, or nil if it has none.
-func (f *File) withWholeLeaves(ctx context.Context, path string) (*Content, error) {
-	isSliced, err := content.NewReader(f.info.ref, f.source(keepBlocks)).IsSliced(ctx)
-	if !isSliced {
+// A slicing says how many of a file's leaves may be only partly used.
+type slicing uint8
+
+const (
+	sliceFreely slicing = iota
+	sliceWithinQuota
+	sliceNothing
+)
+
+// resliced returns f's bytes with no more slices than s allows, or nil if it has no more.
+func (f *File) resliced(ctx context.Context, path string, s slicing) (*Content, error) {
+	reader := content.NewReader(f.info.ref, f.source(keepBlocks))
+	var hasMore bool
+	var err error
+	if s == sliceNothing {
+		hasMore, err = reader.IsSliced(ctx)
+	} else {
+		hasMore, err = f.client.writer.IsWasteful(ctx, reader)
+	}
+	if !hasMore {
 		return nil, fail("read", f.path, err)
 	}
 	size := f.info.Size
-	return f.rewrite(ctx, path, Edit{Size: size, Kept: size, Bytes: boundReader{ctx, f}}, true)
+	return f.rewrite(ctx, path, Edit{Size: size, Kept: size, Bytes: boundReader{ctx, f}}, s)
 }
 
 // mayBeSliced reports whether a change writes a copy of a stored file, or an edit that was made while no quota was known.
@@ -47,7 +63,7 @@ func (c *Client) countable(ctx context.Context, changes []Change) []Change {
 			continue
 		}
 		file := c.OpenInfo(Info{Name: h.path, Size: h.content.Size(), ref: h.content.ref, unsent: h.content.unsent})
-		if whole, _ := file.withWholeLeaves(ctx, h.path); whole != nil {
+		if whole, _ := file.resliced(ctx, h.path, sliceWithinQuota); whole != nil {
 			changes[i].content = *whole
 			if h.content.savedAs != nil {
 				h.content.savedAs.Store(whole)
@@ -64,7 +80,7 @@ func (c *Client) dropReplacedSegments(ctx context.Context, path string) error {
 		if err != nil || !info.Mode.IsRegular() {
 			return err
 		}
-		whole, err := c.OpenInfo(info).withWholeLeaves(ctx, path)
+		whole, err := c.OpenInfo(info).resliced(ctx, path, sliceNothing)
 		if whole == nil {
 			return err
 		}

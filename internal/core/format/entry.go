@@ -104,6 +104,9 @@ type Content struct {
 	Secret  []byte // encrypted: the key of Root, or the target
 }
 
+// MaxOverhead returns by how much a file's blocks may exceed its size while there is any quota. Nodes see to that, as apply sees no blocks.
+func MaxOverhead(size uint64) uint64 { return size/64 + 64 }
+
 // scratchLevels is added to the levels of a Content that is scratch.
 const scratchLevels = 256
 

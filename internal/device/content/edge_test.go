@@ -212,7 +212,7 @@ func TestOnlyAShortLastLeafIsCutAgainByAnAppend(t *testing.T) {
 		old := s.zeros(c.leaves...)
 		size := int64(old.Size) + c.appended
 		edit := Edit{Size: size, Kept: int64(old.Size), Written: []Extent{{int64(old.Size), size}}[:c.appended], Bytes: bytes.NewReader(make([]byte, size))}
-		steps, err := planEdit(t.Context(), NewReader(old, s), &edit, fresh)
+		steps, err := planEdit(t.Context(), NewReader(old, s), &edit, fresh, nil)
 		if err != nil || freshBytes(steps) != uint64(c.wantCut) {
 			t.Errorf("%s: it cut %d bytes, %v", name, freshBytes(steps), err)
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/seeded"
@@ -18,11 +19,12 @@ import (
 type modelled struct {
 	*testing.T
 	*store
-	base   Base
-	fanout int
-	ref    Ref
-	data   []byte
-	random *rand.ChaCha8
+	base    Base
+	fanout  int
+	ref     Ref
+	data    []byte
+	random  *rand.ChaCha8
+	weights weights
 }
 
 func newModelled(t *testing.T, base Base, fanout, size int) *modelled {
@@ -39,7 +41,7 @@ func (m *modelled) edit(kept, size int, written ...Extent) {
 		m.random.Read(m.data[e.Start:e.End])
 	}
 	w := NewWriter(m.put)
-	w.fanout = m.fanout
+	w.fanout, w.weights = m.fanout, &m.weights
 	e := Edit{Size: int64(size), Kept: int64(kept), Written: written, Bytes: bytes.NewReader(m.data)}
 	ref, small, err := w.Rewrite(m.Context(), m.base.get, NewReader(m.ref, m.store), e)
 	if err != nil {
@@ -99,12 +101,27 @@ func (m *modelled) parts() []placed {
 	return slices.Concat(m.lowestIndexes(placed{part: part{Ref: m.ref}})...)
 }
 
+// counted returns what a node finds stored for a file, or more.
+func (m *modelled) counted(root format.Hash, levels uint8) uint64 {
+	stored := uint64(len(m.blocks[root]))
+	var index format.Index
+	if levels > 1 && codec.Decode(m.blocks[root], &index) == nil {
+		for _, child := range index.Children {
+			stored += m.counted(child, levels-1)
+		}
+	}
+	return stored
+}
+
 // checkShape holds the file to the invariants of the package.
 func (m *modelled) checkShape() {
 	isSliced, err := NewReader(m.ref, m.store).IsSliced(m.Context())
 	hasSlice := slices.ContainsFunc(m.parts(), func(p placed) bool { return p.form == sliced })
 	if err != nil || isSliced != hasSlice || isSliced && m.base.WholeLeaves {
 		m.Fatalf("sliced: %v, with a slice: %v, %v", isSliced, hasSlice, err)
+	}
+	if stored, size := m.counted(m.ref.Root, m.ref.Levels), m.ref.Size; m.base.IsCounted && stored > size+format.MaxOverhead(size) {
+		m.Fatalf("%d bytes are stored for %d", stored, size)
 	}
 	indexOfLeaf := map[leafUse]int{}
 	for i, parts := range m.lowestIndexes(placed{part: part{Ref: m.ref}}) {
@@ -164,7 +181,8 @@ func TestRandomEditsAgreeWithASlice(t *testing.T) {
 			if round == 8 { // The cluster is upgraded.
 				m.base = fresh
 			}
-			m.base.WholeLeaves = round%30 > 24 // as under a quota
+			m.base.WholeLeaves = round%30 > 24 // as for a purge
+			m.base.IsCounted = round%50 > 30
 			before, was := m.ref, slices.Clone(m.data)
 			m.editAtRandom(dice)
 			if m.checkShape(); round%4 > 0 {
@@ -216,6 +234,28 @@ func TestManyEditsLeaveFewPartsAndCostLittleEach(t *testing.T) {
 			t.Errorf("%s: %d parts, and each write stored %d bytes", name, parts, m.received/rounds)
 		}
 		m.checkShape()
+		m.checkBytes(dice)
+	}
+}
+
+func TestSmallWritesUnderAQuotaStayWithinItsBoundAndCostLittle(t *testing.T) {
+	const page, rounds = 4096, 600
+	dice := seeded.Rand(t)
+	for _, size := range []int{300 << 10, 2 << 20, 24 << 20} {
+		m := newModelled(t, fresh, 8, size)
+		for range size >> 20 { // before the quota
+			m.overwrite(dice.IntN(size/page)*page, page)
+		}
+		m.base.IsCounted = true
+		m.received, m.fetched = 0, 0
+		for range rounds {
+			m.overwrite(dice.IntN(size/page)*page, page)
+			m.checkShape()
+		}
+		// Each leaf is stored anew once, as short ones.
+		if each := (m.received - size) / rounds; each > 96<<10 {
+			t.Errorf("in %d bytes, each write stored %d", size, each)
+		}
 		m.checkBytes(dice)
 	}
 }

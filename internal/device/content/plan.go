@@ -7,11 +7,12 @@ import (
 // A step is a stretch of a new version: a part of the old one, of any level, or a hole, or bytes that are to be stored.
 type step struct {
 	placed
-	isFresh bool // then only its start and Size are set
+	isFresh   bool // then only its start and Size are set
+	wasSliced bool // some of a fresh one is, only because of a quota
 }
 
 func freshStep(start, end uint64) step {
-	return step{placed{part{Ref: Ref{Size: end - start, Levels: 1}}, start}, true}
+	return step{placed: placed{part{Ref: Ref{Size: end - start, Levels: 1}}, start}, isFresh: true}
 }
 
 func freshBytes(steps []step) (n uint64) {
@@ -27,6 +28,7 @@ func freshBytes(steps []step) (n uint64) {
 func appendStep(steps []step, s step) []step {
 	if last := len(steps) - 1; s.isFresh && last >= 0 && steps[last].isFresh {
 		steps[last].Size += s.Size
+		steps[last].wasSliced = steps[last].wasSliced || s.wasSliced
 		return steps
 	}
 	if s.Size == 0 {
@@ -56,7 +58,7 @@ type planner struct {
 }
 
 // planEdit takes an edit whose Kept is within both versions.
-func planEdit(ctx context.Context, old *Reader, e *Edit, b Base) ([]step, error) {
+func planEdit(ctx context.Context, old *Reader, e *Edit, b Base, known *weights) ([]step, error) {
 	p := &planner{Edit: e, from: old.from, minHole: maxLeaf, wholeLeaves: b.WholeLeaves && b.Segments}
 	if b.Segments {
 		p.minHole = minHole
@@ -67,6 +69,10 @@ func planEdit(ctx context.Context, old *Reader, e *Edit, b Base) ([]step, error)
 		}
 	}
 	p.addUnwritten(placed{holeOf(uint64(e.Size - e.Kept)), uint64(e.Kept)}, uint64(e.Size))
+	if b.IsCounted && b.Segments {
+		p.opened = 0
+		return scale{p, known}.fit(ctx, tidy(p.steps))
+	}
 	return tidy(p.steps), nil
 }
 
@@ -111,12 +117,18 @@ func (p *planner) addUnlessSliced(ctx context.Context, index placed) error {
 	return err
 }
 
-func (p *planner) addChildren(ctx context.Context, index placed) error {
+// open returns the children of an index. isSearch says that the caller may be going through all of the file.
+func (p *planner) open(ctx context.Context, index placed, isSearch bool) ([]placed, error) {
 	children, err := index.children(ctx, p.from)
 	p.opened += uint64(len(children))
-	if len(children) > maxChildren || p.wholeLeaves && p.opened > min(spareParts+index.start/leastMeanPart, maxParts) {
+	if len(children) > maxChildren || isSearch && p.opened > min(spareParts+index.start/leastMeanPart, maxParts) {
 		err = garbled("a file of too many blocks")
 	}
+	return children, err
+}
+
+func (p *planner) addChildren(ctx context.Context, index placed) error {
+	children, err := p.open(ctx, index, p.wholeLeaves)
 	for i := 0; err == nil && i < len(children) && children[i].start < uint64(p.Kept); i++ {
 		if err = ctx.Err(); err == nil {
 			err = p.addOld(ctx, children[i], false)

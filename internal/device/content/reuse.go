@@ -28,6 +28,8 @@ type Base struct {
 	Segments bool
 	// WholeLeaves has an edit slice no leaf, and store anew those that are sliced.
 	WholeLeaves bool
+	// IsCounted has an edit leave no more of its leaves unused than nodes allow while there is a quota.
+	IsCounted bool
 	// IsRekeyed says that the old version was saved under other keys. An edit of a short file then keeps
 	// nothing of it, so that whoever knew those keys cannot tell what is unchanged.
 	IsRekeyed bool

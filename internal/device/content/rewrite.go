@@ -49,7 +49,7 @@ func (w *Writer) Rewrite(ctx context.Context, base BaseFunc, old *Reader, e Edit
 		return Ref{}, nil, err
 	}
 	e.Kept = max(0, min(e.Kept, e.Size, int64(old.root.Size)))
-	steps, err := planEdit(ctx, old, &e, b)
+	steps, err := planEdit(ctx, old, &e, b, w.weights)
 	if err != nil {
 		return Ref{}, nil, err
 	}
@@ -68,11 +68,21 @@ func (w *Writer) Rewrite(ctx context.Context, base BaseFunc, old *Reader, e Edit
 
 // IsSliced reports whether the file uses only a part of some leaf. It reads all indexes.
 func (r *Reader) IsSliced(ctx context.Context) (bool, error) {
+	return r.needsRewrite(ctx, Base{Segments: true, WholeLeaves: true}, nil)
+}
+
+// IsWasteful reports whether the file that r reads leaves more of its leaves unused than nodes allow while there is a quota.
+func (w *Writer) IsWasteful(ctx context.Context, r *Reader) (bool, error) {
+	return r.needsRewrite(ctx, Base{Segments: true, IsCounted: true}, w.weights)
+}
+
+// needsRewrite reports whether an edit that writes nothing would store any leaf.
+func (r *Reader) needsRewrite(ctx context.Context, b Base, known *weights) (bool, error) {
 	if err := r.root.check(); err != nil {
 		return false, err
 	}
 	size := int64(r.root.Size)
-	steps, err := planEdit(ctx, r, &Edit{Size: size, Kept: size}, Base{Segments: true, WholeLeaves: true})
+	steps, err := planEdit(ctx, r, &Edit{Size: size, Kept: size}, b, known)
 	return freshBytes(steps) > 0, err
 }
 

@@ -22,15 +22,16 @@ const (
 
 // A Writer stores files. Any number may be under way, in one bound on memory.
 type Writer struct {
-	put    Putter
-	window *semaphore.Weighted
-	fanout int
-	note   func(block format.Hash, keptLevels uint8)
+	put     Putter
+	window  *semaphore.Weighted
+	fanout  int
+	note    func(block format.Hash, keptLevels uint8)
+	weights *weights
 }
 
 // NewWriter returns a writer that hands its blocks to put, several at once.
 func NewWriter(put Putter) *Writer {
-	return &Writer{put, semaphore.NewWeighted(writeWindow), fanout, func(format.Hash, uint8) {}}
+	return &Writer{put, semaphore.NewWeighted(writeWindow), fanout, func(format.Hash, uint8) {}, new(weights)}
 }
 
 // Noting returns a writer within w's bound that tells note of the blocks that its files need: those that it stores,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -17,7 +18,7 @@ var errUnderstated = errors.New("a file's blocks are larger than the size that i
 
 // understates reports whether a file's blocks take more than encryption and indexes can add to its size.
 func understates(n *format.Content, stored uint64) bool {
-	return stored > n.Size && stored-n.Size > n.Size/64+64
+	return stored > n.Size && stored-n.Size > format.MaxOverhead(n.Size)
 }
 
 // countable returns the contents of an update, if there is any quota. Wherever they are saved, a rename can bring them under that.
@@ -62,27 +63,77 @@ func (s *session) checkSizes(ctx context.Context, v *save, step func()) error {
 	for i, n := range contents {
 		roots[i] = n.Root
 	}
-	store := s.frontend.Blocks
+	store, known := s.frontend.Blocks, &s.frontend.stored
 	rootSizes, err := store.Sizes(ctx, roots)
 	count := 0
 	for i := 0; err == nil && i < len(contents); i++ {
 		stored := uint64(rootSizes[i])
-		walker := reach.Walker{Get: store.Get, Visit: func(children []format.Hash) error {
+		var reading reach.Subtree
+		walker := reach.Walker{Get: store.Get}
+		walker.Skips = func(index format.Hash, levels uint8) bool {
+			reading = reach.Subtree{Root: index, Levels: levels}
+			leaves, isKnown := known.get(reading)
+			stored += leaves
+			return isKnown
+		}
+		walker.Visit = func(children []format.Hash) error {
 			step()
 			count += len(children)
 			if count > maxUpdateBlocks {
 				return errTooManyBlocks
 			}
-			sizes, err := store.Sizes(ctx, slices.Compact(slices.Clone(children)))
-			for _, size := range sizes {
-				stored += uint64(size)
+			sum, isWhole, err := known.sum(ctx, store.Sizes, slices.Compact(slices.Clone(children)))
+			if stored += sum; isWhole && reading.Levels == 2 {
+				known.add(reading, sum)
 			}
 			return err
-		}}
+		}
 		err = walker.Below(ctx, contents[i].Root, contents[i].Levels)
 		if understates(contents[i], stored) {
 			return errUnderstated
 		}
 	}
 	return err
+}
+
+// knownSizes spare each small edit of a large file a question about all of its blocks. They hold the size of
+// a block, with one level, and that of all the leaves of an index, with two. Neither ever changes.
+type knownSizes struct {
+	mu           sync.Mutex
+	newer, older map[reach.Subtree]uint64
+}
+
+const maxKnownSizes = 1 << 15
+
+func (k *knownSizes) get(t reach.Subtree) (size uint64, isKnown bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	size = max(k.newer[t], k.older[t])
+	return size, size > 0
+}
+
+func (k *knownSizes) add(t reach.Subtree, size uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.newer == nil || len(k.newer) >= maxKnownSizes {
+		k.older, k.newer = k.newer, map[reach.Subtree]uint64{}
+	}
+	k.newer[t] = size
+}
+
+// sum asks for the sizes that are not known. It is not whole if any of the blocks has none.
+func (k *knownSizes) sum(ctx context.Context, ask func(context.Context, []format.Hash) ([]uint32, error), blocks []format.Hash) (sum uint64, isWhole bool, err error) {
+	var unknown []format.Hash
+	for _, h := range blocks {
+		size, isKnown := k.get(reach.Subtree{Root: h, Levels: 1})
+		if sum += size; !isKnown {
+			unknown = append(unknown, h)
+		}
+	}
+	sizes, err := ask(ctx, unknown)
+	for i, size := range sizes {
+		sum += uint64(size)
+		k.add(reach.Subtree{Root: unknown[i], Levels: 1}, uint64(size))
+	}
+	return sum, err == nil && !slices.Contains(sizes, 0), err
 }
