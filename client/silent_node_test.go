@@ -114,3 +114,25 @@ func testManySavesOfOneDeviceShareARoundTrip(t *testing.T) {
 		t.Errorf("%d of %d saves were sent before any answer came", saved, callers)
 	}
 }
+
+func TestAReadOfThePastLeavesASilentNodeWithItsSession(t *testing.T) {
+	faketime.Test(t, testAReadOfThePastLeavesASilentNodeWithItsSession)
+}
+
+func testAReadOfThePastLeavesASilentNodeWithItsSession(t *testing.T) {
+	cluster, _, _ := start(t, 3)
+	link := new(watchedLink)
+	bob := reopen(t, cluster, "bob", client.Options{Dial: link.dial})
+	bob.apply(client.Mkdir("/a", none), client.Mkdir("/b", none))
+	time.Sleep(time.Second)
+	view := bob.view()
+	must(view.Stat(bob.ctx, "/a"))
+	link.Set(netcut.Cuts{From: []string{bob.Status().Node}})
+	defer link.Set(netcut.Cuts{})
+	began := time.Now()
+	bob.stat("/")
+	must(view.Stat(bob.ctx, "/b"))
+	if took := time.Since(began); bubble.Inside() && took > 250*time.Millisecond {
+		t.Errorf("the reads took %v", took)
+	}
+}

@@ -62,6 +62,7 @@ func (se *session) raceSilentNode(silent *wire.Conn, suspected time.Time, candid
 	}
 	se.standby.ready = &dialled
 	se.hangUp()
+	se.history.archive.leave(silent.Peer)
 }
 
 // take returns the connection that has won, if there is one.
