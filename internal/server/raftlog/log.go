@@ -317,7 +317,7 @@ func (l *Log) publishStatus() {
 		Leader:    l.leader.id,
 		HasLeader: l.leader.known,
 		Voter:     l.rejoin.trusted && l.voters.has(l.cfg.Self),
-		Ready:     l.leader.known && l.caughtUp() && l.rejoin.level && !l.audit.owed && !l.disk.failing && l.ctx.Err() == nil,
+		Ready:     l.leader.known && l.caughtUp() && l.rejoin.level.isReached && !l.audit.owed && !l.disk.failing && l.ctx.Err() == nil,
 		Stopped:   l.refusal != "",
 		DiskFails: l.disk.failing,
 		Surveyed:  l.rejoin.surveyed > 0 && !l.rejoin.trusted && !l.leader.known,

@@ -43,7 +43,8 @@ type leadership struct {
 	from  uint64 // on the leader, the index of its first entry
 	moved int    // on the leader, the last tick at which it committed an entry, or had none to commit
 
-	watch leaderWatch // on another voter
+	watch  leaderWatch // on another voter
+	commit uint64      // there too, the highest commit index in the leader's appends
 
 	changed       int // on the leader, the tick at which it last proposed a change of voters
 	handOvers     int // on a draining leader, how often it has tried to hand over
@@ -234,6 +235,7 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 	}
 	if l.leader.id == p.id && l.leader.term == m.GetTerm() && slices.Contains(leaderMessages, m.GetType()) {
 		l.leader.heard = l.ticks
+		l.leader.commit = max(l.leader.commit, m.GetCommit())
 	}
 	switch m.GetType() {
 	case pb.MsgHeartbeat:

@@ -94,3 +94,26 @@ func TestLeadersThatOftenStallAreLeftToTheTimeout(t *testing.T) {
 		s.over = true
 	})
 }
+
+// On a fast network the leader does not tell how far it has synced, so only its appends show how far behind a voter is.
+func TestAVoterThatWasPausedIsNotReadyUntilItHasCaughtUp(t *testing.T) {
+	simulateSeeds(t, 2, func(s *simulation) {
+		s.config.Keep = 1 << 30
+		leader, others := s.beginFast(3)
+		s.latency, s.jitter, s.syncTime, s.loadGap = 50*time.Microsecond, 10*time.Microsecond, 100*time.Microsecond, time.Millisecond
+		s.sleep(time.Second)
+		paused, from := others[0], leader.status().Commit
+		s.pause(paused)
+		s.until(time.Minute, func() bool { return leader.status().Commit > from+2*maxSpareLag })
+		paused.applyTime = 200 * time.Microsecond
+		s.resume(paused)
+		s.sleep(50 * time.Millisecond)
+		if !s.until(5*time.Second, func() bool { return paused.status().Ready }) {
+			s.fail("no progress", "it is never ready")
+		}
+		if behind := leader.status().Commit - paused.status().Applied; behind > 3*maxUnapplied {
+			s.fail("no progress", "it is ready while %d entries behind", behind)
+		}
+		s.over = true
+	})
+}

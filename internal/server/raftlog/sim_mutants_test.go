@@ -125,7 +125,7 @@ var oldBugs = []struct {
 	{"a leader that replays the log keeps leading", "slow-replay", []edit{
 		{"members.go", "l.lagging()", "OLD && !BUG"}, noTransferIfSlow}},
 	{"a node is ready at its fence, however far behind", "long-replay", []edit{
-		{"log.go", "l.rejoin.level", "(OLD || BUG)"}}},
+		{"log.go", "l.rejoin.level.isReached", "(OLD || BUG)"}}},
 	{"a sole voter's old disk is believed if the others are silent", "lone-founder", []edit{
 		{"rejoin.go", "len(silent) > 0", "OLD && !BUG"}}},
 	{"a leader whose disk hangs keeps leading", "hung-leader", []edit{
