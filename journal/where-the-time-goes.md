@@ -117,3 +117,8 @@ The killed leader was [ready again](repair-by-sums.md) 7 s after its start.
 - **Busy devices** made 16% of the reads and 61% of the slowest. Part of that is only that a stall makes any device look busy.
 - **A new leader took 0.4 s**, after a kill as after a pause, and devices then refuse their own backlog. The guess is that a process of 4 GB closes its sockets only once its memory is freed.
 - **Beyond twice the peak, operations are refused** while applying is 45 to 65% busy. Which limit refuses them is not known yet.
+
+## The third question
+
+On one machine, with a delay added, the limit that refused work turned out to be a device's window of 64 updates. That is now 248, and [a silent node](a-silent-node.md) is left sooner. One machine could not reproduce the refusals after a kill.
+Are those gone, and what gives way next beyond twice the peak? And which spikes come in 15 minutes of the peak, through checkpoints, pruning and collection, where no node shares a disk or a core with another?
