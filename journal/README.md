@@ -96,6 +96,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [simulating-the-log](simulating-the-log.md): replaying a cluster from a seed, and the five bugs that this found.
 - [pacing](pacing.md): how often to make an epoch.
 - [slow-machines](slow-machines.md): a slow node gives up the lead or its clients.
+- [a-silent-node](a-silent-node.md): a steady leader is replaced after 125 ms, a device races a second node, and its window is 248.
 - [overload-and-floods](overload-and-floods.md): an overload's backlog stays in the devices, a flood gets a window, and voters stand back for a rival.
 - [parcels-in-the-log](parcels-in-the-log.md): small blocks go only to voters and owners.
 - [a-copy-of-the-last-sync](a-copy-of-the-last-sync.md): telling rot from a torn write on a sole node.
