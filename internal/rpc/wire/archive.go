@@ -9,7 +9,7 @@ import (
 )
 
 // Archive is the service for questions that need no place in the order.
-const Archive Service = "forkguard10/archive"
+const Archive Service = "forkguard11/archive"
 
 // Its calls. Only the first is open to a key that is not enrolled, but see CallShowCharter. 14 is retired.
 const (

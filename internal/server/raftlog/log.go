@@ -136,11 +136,11 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/14"
-	serviceBulk     wire.Service = "forkguard-order-bulk/9"
-	serviceFeed     wire.Service = "forkguard-order-feed/9"
-	serviceRelay    wire.Service = "forkguard-order-relay/8"
-	serviceSnapshot wire.Service = "forkguard-order-snapshot/8"
+	serviceControl  wire.Service = "forkguard-order-control/15"
+	serviceBulk     wire.Service = "forkguard-order-bulk/10"
+	serviceFeed     wire.Service = "forkguard-order-feed/10"
+	serviceRelay    wire.Service = "forkguard-order-relay/9"
+	serviceSnapshot wire.Service = "forkguard-order-snapshot/9"
 )
 
 // Services are those whose connections Serve takes.
