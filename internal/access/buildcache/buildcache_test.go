@@ -21,6 +21,7 @@ import (
 	"forkguard.dev/forkguard/internal/access/buildcache"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
@@ -275,6 +276,7 @@ func TestASlowLinkIsNotSilence(t *testing.T) {
 // each entry that was acknowledged must be there at the end.
 func TestFaultsCauseNoWrongHit(t *testing.T) {
 	skip.Slow(t)
+	choices := seeded.Rand(t)
 	c := newCache(t, 3, 1<<40)
 	bob := c.serve("bob", time.Second).URL
 	carol := c.serve("carol", time.Second).URL
@@ -293,7 +295,7 @@ func TestFaultsCauseNoWrongHit(t *testing.T) {
 					acknowledged.Store(i, true)
 					stored.Add(1)
 				}
-				i = max(i-rand.IntN(8), 0)
+				i = max(i-choices.IntN(8), 0)
 				status, got, err := send("GET", fmt.Sprint(carol, "/", i), "", nil)
 				switch {
 				case err != nil || status == 404:

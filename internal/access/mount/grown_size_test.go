@@ -4,7 +4,6 @@ package mount_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"strings"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // sendable returns how much of a file sendfile gives. It never asks the mount for the size.
@@ -90,6 +90,7 @@ func TestAnOpenWithNoLookupShowsAnotherMachinesAppendWhileAProgramHereAppends(t 
 }
 
 func wantEachAppendAtOpen(t *testing.T, pathOf func(log *os.File) string) {
+	choices := seeded.Rand(t)
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/log", "")
 	log := open(t, a+"/log", os.O_WRONLY|os.O_APPEND)
@@ -100,7 +101,7 @@ func wantEachAppendAtOpen(t *testing.T, pathOf func(log *os.File) string) {
 	appender.Go(func() {
 		for !done.Load() {
 			log.WriteString("local;")
-			time.Sleep(rand.N(40 * time.Millisecond))
+			time.Sleep(time.Duration(choices.Int64N(int64(40 * time.Millisecond))))
 		}
 	})
 	for i := range 100 {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"strconv"
 	"strings"
@@ -23,6 +22,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
 // twoMounts returns alice's and bob's mounts of one file system.
@@ -280,6 +280,7 @@ var registers = porcupine.Model{
 // checkLinearizable reads and replaces a few files through several mounts while
 // during runs, and checks that the calls have one order that respects time.
 func checkLinearizable(t *testing.T, mounts []string, during func()) {
+	choices := seeded.Rand(t)
 	check(t, os.MkdirAll(mounts[0]+"/a/b", 0o755))
 	var (
 		stop    atomic.Bool
@@ -293,9 +294,9 @@ func checkLinearizable(t *testing.T, mounts []string, during func()) {
 			dir := mounts[worker%len(mounts)] + "/a/b/"
 			for i := 0; i < 30 || !stop.Load(); i++ {
 				op := porcupine.Operation{ClientId: worker, Call: int64(time.Since(start))}
-				in, temp := call{file: fmt.Sprint(rand.N(3))}, fmt.Sprint(dir, "temp", worker)
+				in, temp := call{file: fmt.Sprint(choices.IntN(3))}, fmt.Sprint(dir, "temp", worker)
 				var err error
-				if rand.N(3) == 0 {
+				if choices.IntN(3) == 0 {
 					in.value = fmt.Sprint(worker, "-", i)
 					err = errors.Join(os.WriteFile(temp, []byte(in.value), 0o644), os.Rename(temp, dir+in.file))
 				} else {

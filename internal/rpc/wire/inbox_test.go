@@ -3,7 +3,6 @@ package wire
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"os"
 	"runtime"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
@@ -82,6 +82,7 @@ func (e *mirror) connect() (*Conn, *Reception) {
 }
 
 func TestAnInboxTakesFramesHoweverTheyAreCut(t *testing.T) {
+	choices := seeded.Rand(t)
 	withMirrors(t, func(t *testing.T, e *mirror) {
 		c, _ := e.connect()
 		var stream []byte
@@ -92,7 +93,7 @@ func TestAnInboxTakesFramesHoweverTheyAreCut(t *testing.T) {
 		}
 		go func() {
 			for step := 0; len(stream) > 0; step++ {
-				n := 1 + rand.N(1<<20)
+				n := 1 + choices.IntN(1<<20)
 				if step < 20 || len(stream) < 1<<20 && step%2 == 0 {
 					n = 3
 					time.Sleep(time.Millisecond)

@@ -3,7 +3,6 @@ package bucket_test
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/seeded"
 	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
@@ -147,12 +147,13 @@ func TestADeleteFromAFullBucketRemovesNoLiveBlock(t *testing.T) {
 // Three nodes sweep one part at once, while a block is saved again. Any delete may be held back, and all are repeated at random.
 func TestSweepsAndLateDeletesSpareABlockInUse(t *testing.T) {
 	t.Parallel()
+	choices := seeded.Rand(t)
 	onEachStore(t, func(t *testing.T, s *site) {
 		s.setVersioning(memorys3.Enabled)
 		ctx := t.Context()
 		s.setWithhold(func(r *http.Request) int {
-			time.Sleep(rand.N(time.Millisecond))
-			if r.Method == http.MethodDelete && rand.N(5) == 0 {
+			time.Sleep(time.Duration(choices.Int64N(int64(time.Millisecond))))
+			if r.Method == http.MethodDelete && choices.IntN(5) == 0 {
 				return http.StatusConflict // which no client repeats
 			}
 			return 0
@@ -169,7 +170,7 @@ func TestSweepsAndLateDeletesSpareABlockInUse(t *testing.T) {
 					sweep.Run(ctx, h[0])
 				})
 			}
-			time.Sleep(rand.N(30 * time.Millisecond))
+			time.Sleep(time.Duration(choices.Int64N(int64(30 * time.Millisecond))))
 			held, err := s.Claim(ctx, h)
 			if err == nil && !held {
 				err = s.Put(ctx, h, block, 0)
