@@ -89,7 +89,7 @@ func (p *plan) jobs(stages []string) ([]*job, error) {
 		case "ceph", "minio":
 			later = append(later, p.known(job{stage: stage, class: store, env: []string{p.programVariable()}, ownMounts: p.canMount, args: []string{".ci/" + stage, ".ci/s3"}}))
 		case "readme":
-			env := []string{"GOMAXPROCS=4", "GOFLAGS=" + os.Getenv("GOFLAGS") + " -p=4 -count=1"}
+			env := []string{"GOMAXPROCS=4", "GOFLAGS=" + os.Getenv("GOFLAGS") + " -p=6 -count=1"}
 			later = append(later, p.known(job{stage: stage, env: env, files: onDisk, ownMounts: p.canMount, args: []string{"go", "test", "./..."}}))
 		case "scenarios":
 			jobs, err := p.scenarios()

@@ -30,7 +30,7 @@ func (j *job) needs() float64 {
 	case j.class == build || j.class == filler:
 		return 0
 	case j.usual.cpu == 0:
-		return 0.6 // the average
+		return 0.5 // the average of short jobs
 	default:
 		return max(j.usual.cpu.Seconds()/j.usual.wall.Seconds(), 0.2)
 	}
@@ -86,11 +86,14 @@ func (q *queue) take(now time.Time, l load) *job {
 }
 
 func (q *queue) choose(now time.Time, l load) int {
-	var reserved, young float64
+	var reserved, besideLone, young float64
 	count := map[class]int{}
 	for j, began := range q.running {
 		count[j.class]++
 		reserved += j.needs()
+		if j.class != lone {
+			besideLone += j.needs()
+		}
 		if now.Sub(began) < rampTime {
 			young++
 		}
@@ -116,7 +119,7 @@ func (q *queue) choose(now time.Time, l load) int {
 		return -1
 	}
 	onlyLoneLeft := !slices.ContainsFunc(q.waiting, func(j *job) bool { return j.class != lone })
-	if !onlyLoneLeft || len(q.running) > count[lone] {
+	if !onlyLoneLeft || besideLone > q.cores/8 || count[build] > 0 {
 		return -1
 	}
 	if count[lone] > 0 && float64(count[lone]+1)*8 > q.cores { // each has eight cores, or else the whole machine
