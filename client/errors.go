@@ -102,12 +102,16 @@ func LocalError(err error) error { return fault.Local(err) }
 
 // Short names for what this package uses most.
 var (
-	errScratch = fault.ErrScratch
-	errExposed = fault.ErrExposed
-	errLeased  = fault.ErrLeased
-	refusals   = fault.Refusals
+	errNotReader   = fault.ErrNotReader
+	errBeforeBreak = fault.ErrBeforeBreak
+	errScratch     = fault.ErrScratch
+	errExposed     = fault.ErrExposed
+	errLeased      = fault.ErrLeased
+	refusals       = fault.Refusals
 )
 
 func fail(op, path string, err error) error { return fault.At(op, path, err) }
+
+func isNoReader(err error) bool { return fault.IsNoReader(err) }
 
 func because(kind error, text string, args ...any) error { return fault.Because(kind, text, args...) }

@@ -37,13 +37,6 @@ type keyring struct {
 	escrowChecks escrowChecks
 }
 
-var errNotReader = because(ErrPermission, "permission denied: not a reader of this directory")
-
-var errBeforeBreak = because(ErrPermission, "permission denied: that is from before a directory was made private, and this device or token came later")
-
-// isNoReader reports whether err says that the keys of a zone, or those of its past, are not for this device.
-func isNoReader(err error) bool { return err == errNotReader || err == errBeforeBreak }
-
 // lacksZone reports whether err says that a path leads into a zone whose keys are not for this device or job.
 func lacksZone(err error) bool { return isNoReader(err) || err == errKeysNowShared }
 
