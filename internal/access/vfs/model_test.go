@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 var (
@@ -27,6 +28,7 @@ var (
 // After each turn a third client reads the file. It must hold what a local disk would, or be unchanged if the turn
 // has failed. Only a turn that edits an old version under no lock may fail.
 func TestTurnsAgainstAModel(t *testing.T) {
+	skip.Slow(t)
 	cluster := inproc.Start(t, 1, "alice", "bob", "carol")
 	observer := cluster.Client("carol")
 	var machines []*FS
