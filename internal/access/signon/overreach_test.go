@@ -1,0 +1,42 @@
+package signon
+
+import (
+	"errors"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
+)
+
+// "user sync" takes bob@example.com and bob for one person, and so must a sign-on.
+func TestALeaverWhoseNameIsAWholeAddressStaysOut(t *testing.T) {
+	openbug.Expect(t)
+	c := withPeople(t)
+	request, _ := c.newRequest("bob@example.com", "laptop", c.alice.Invitation())
+	must(t, c.alice.Enrol(t.Context(), request))
+	must(t, c.alice.Revoke(t.Context(), "bob@example.com"))
+	if _, err := c.login(bob, "phone"); err == nil {
+		openbug.Shown(t, "he has enrolled a device")
+	} else if !errors.Is(err, ErrRefused) {
+		t.Fatal(err)
+	}
+}
+
+func TestALentTokenDoesNotOpenALaterPrivateDirectory(t *testing.T) {
+	openbug.Expect(t)
+	c := withJobs(t)
+	loan, err := c.trade("test", nil)
+	must(t, err)
+	c.makeZone("/out/keys", "alice")
+	_, err = c.alice.WriteFile(t.Context(), "/out/keys/release", []byte("secret"))
+	must(t, err)
+
+	dir, err := client.NewJob(t.TempDir(), loan.Token, "job")
+	must(t, err)
+	job, err := client.Open(t.Context(), client.Options{Home: dir})
+	must(t, err)
+	defer job.Close(t.Context())
+	if text, _, err := job.ReadFile(t.Context(), "/out/keys/release"); err == nil {
+		openbug.Shown(t, "a job has read %q, which is for alice alone", text)
+	}
+}
