@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
+	"time"
 
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/sys/fileid"
@@ -139,7 +141,7 @@ func (r *run) checkNoneLeavesPrivate(steps []plan.Step) error {
 	}
 	arrivals := arrivalsOf(steps)
 	for name, e := range r.privateDirs {
-		if moved := cmp.Or(r.movedDir(name, e, arrivals), movedFile(e, name+"/", arrivals)); moved != "" {
+		if moved := cmp.Or(r.movedDir(name, e, arrivals), r.movedFile(e, name+"/", arrivals)); moved != "" {
 			return fmt.Errorf("%s has come from %s, which has readers of its own, so nothing was changed: "+
 				"move it back, or out of the folder, or replace it by a copy to let others read it", r.local(moved), r.local(name))
 		}
@@ -147,7 +149,7 @@ func (r *run) checkNoneLeavesPrivate(steps []plan.Step) error {
 	return nil
 }
 
-// arrivals are the paths of the local files that are about to be saved, by their identityOf.
+// arrivals are the paths of the local files that are about to be saved, by their identityOf and by their looksOf.
 type arrivals map[plan.Mark][]string
 
 func arrivalsOf(steps []plan.Step) arrivals {
@@ -156,7 +158,8 @@ func arrivalsOf(steps []plan.Step) arrivals {
 		now, agreed := s.Entry.Now[plan.Local], s.Entry.Agreed[plan.Local]
 		isSent := s.Op == plan.Copy && s.To == plan.Saved || s.Op == plan.Compare || s.Op == plan.MoveAside
 		if isSent && now.Kind == plan.File && identityOf(now) != identityOf(agreed) {
-			all[identityOf(now)] = append(all[identityOf(now)], s.Path)
+			looks := looksOf(now.Mark.Size, timeOf(now.Mark))
+			all[identityOf(now)], all[looks] = append(all[identityOf(now)], s.Path), append(all[looks], s.Path)
 		}
 	}
 	return all
@@ -165,6 +168,11 @@ func arrivalsOf(steps []plan.Step) arrivals {
 // identityOf returns what a local file keeps when it is moved. Its inode alone may be given to the next file.
 func identityOf(s plan.State) plan.Mark {
 	return plan.Mark{ID: s.Mark.ID, Size: s.Mark.Size, ModTime: s.Mark.ModTime}
+}
+
+// looksOf returns what a local file shares with its saved version, for when no record ties the two.
+func looksOf(size int64, modTime time.Time) plan.Mark {
+	return plan.Mark{Size: size, ModTime: modTime.Unix(), Flag: true}
 }
 
 // movedDir returns the path outside itself at which a private directory now holds one of the arrivals, or "".
@@ -186,15 +194,21 @@ func (r *run) movedDir(name string, e *plan.Entry, arrivals arrivals) string {
 	return ""
 }
 
-// movedFile returns a path without the prefix at which a file that was agreed at or below e has arrived, or "".
-func movedFile(e *plan.Entry, prefix string, arrivals arrivals) string {
-	for _, name := range arrivals[identityOf(e.Agreed[plan.Local])] {
-		if e.Agreed[plan.Local].Kind == plan.File && !strings.HasPrefix(name, prefix) {
-			return name
-		}
+// movedFile returns a path without the prefix at which a file from at or below e has arrived, or "".
+func (r *run) movedFile(e *plan.Entry, prefix string, arrivals arrivals) string {
+	isOutside := func(name string) bool { return !strings.HasPrefix(name, prefix) }
+	var suspects []string
+	if agreed := e.Agreed[plan.Local]; agreed.Kind == plan.File {
+		suspects = arrivals[identityOf(agreed)]
+	} else if agreed.Kind == plan.None && e.Now[plan.Saved].Kind == plan.File {
+		saved := r.saved.info(e)
+		suspects = slices.DeleteFunc(slices.Clone(arrivals[looksOf(saved.Size, saved.ModTime)]), func(name string) bool { return path.Base(name) != e.Name })
+	}
+	if i := slices.IndexFunc(suspects, isOutside); i >= 0 {
+		return suspects[i]
 	}
 	for _, child := range e.Children {
-		if name := movedFile(child, prefix, arrivals); name != "" {
+		if name := r.movedFile(child, prefix, arrivals); name != "" {
 			return name
 		}
 	}

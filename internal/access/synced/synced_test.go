@@ -534,3 +534,23 @@ func TestTheTopMayBeProtectedOrLieBelowWhatOnlyOthersWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestAPrivateDirectoryThatWasMovedIsKnownWithNoRecord(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		alice, _ := twoInStep(t, "open")
+		_, err := alice.client.Apply(t.Context(), client.Mkdir("/team/keys", client.Attr{}))
+		must(t, err)
+		must(t, alice.client.SetRule(t.Context(), client.Rule{Path: "/team/keys", Readers: []string{"alice"}, Writers: []string{"alice"}}))
+		_, err = alice.client.WriteFile(t.Context(), "/team/keys/release", []byte("secret"))
+		must(t, err)
+		alice.sync()
+
+		must(t, os.Rename(alice.path("keys"), alice.path("old")))
+		alice.Anew = true
+		if changes, err := alice.try(t.Context()); err == nil || len(changes) > 0 {
+			t.Fatalf("the changes are %q, and the error is %v", changes, err)
+		}
+		must(t, os.Rename(alice.path("old"), alice.path("keys")))
+		alice.syncs()
+	})
+}
