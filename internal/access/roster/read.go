@@ -43,11 +43,13 @@ type Roster struct {
 type Person struct {
 	HasLeft bool
 	Groups  []string // as groupKey gives them
+	lists   []string // cells of groups, until it is known what parts them
 }
 
 // The usual headings, as wordOf gives them. Of a user's columns the earliest here is taken, and of the others all are.
 var (
 	userHeadings     = []string{"email", "emailaddress", "primaryemail", "mail", "userprincipalname", "user", "username", "login", "uid", "samaccountname"}
+	oneGroupHeadings = []string{"group", "groupname"} // whose cells are no lists
 	groupsHeadings   = []string{"groups", "group", "groupname", "memberof"}
 	activeHeadings   = []string{"status", "active", "enabled", "accountenabled"}
 	inactiveHeadings = []string{"suspended", "disabled", "inactive", "deactivated"}
@@ -100,6 +102,7 @@ func Read(file []byte, f Format) (*Roster, error) {
 	if len(r.People) == 0 {
 		return nil, errors.New("it lists nobody")
 	}
+	r.splitLists()
 	return r, nil
 }
 
@@ -202,7 +205,14 @@ func (r *Roster) add(row []string, c columns, isUnfinished bool) error {
 		return fmt.Errorf("%.100q is listed both as active and as not. If a newcomer has a leaver's name, revoke the leaver and take out that row", name)
 	}
 	for _, i := range c.groups {
-		p.Groups = append(p.Groups, groupsOf(cell(i))...)
+		for _, match := range distinguishedName.FindAllStringSubmatch(cell(i), -1) {
+			p.addGroup(match[1])
+		}
+		if rest := distinguishedName.ReplaceAllString(cell(i), ""); slices.Contains(oneGroupHeadings, wordOf(c.headings[i])) {
+			p.addGroup(rest)
+		} else {
+			p.lists = append(p.lists, rest)
+		}
 	}
 	return nil
 }
@@ -232,14 +242,28 @@ func (c columns) meansLeft(heading, status string) (bool, error) {
 // distinguishedName is a group as LDAP names it, with its own name as the submatch.
 var distinguishedName = regexp.MustCompile(`(?i)\bCN=((?:\\.|[^,;|\n])+)(?:,\s*\w+=(?:\\.|[^,;|\n])+)*?(?:,\s*DC=[\w-]+)+`)
 
-func groupsOf(cell string) (groups []string) {
-	for _, match := range distinguishedName.FindAllStringSubmatch(cell, -1) {
-		groups = append(groups, groupKey(match[1]))
+func (p *Person) addGroup(name string) {
+	if key := groupKey(name); key != "" {
+		p.Groups = append(p.Groups, key)
 	}
-	for _, name := range strings.FieldsFunc(distinguishedName.ReplaceAllString(cell, ""), func(r rune) bool { return strings.ContainsRune(",;|\n", r) }) {
-		if key := groupKey(name); key != "" {
-			groups = append(groups, key)
+}
+
+// splitLists takes the separator that the file uses most. Any other is part of a name, as in "Fans, Release".
+func (r *Roster) splitLists() {
+	separator, most := "", -1
+	for _, candidate := range []string{";", "\n", "|", ","} {
+		count := 0
+		for _, p := range r.People {
+			count += strings.Count(strings.Join(p.lists, ""), candidate)
+		}
+		if count > most {
+			separator, most = candidate, count
 		}
 	}
-	return groups
+	for _, p := range r.People {
+		for name := range strings.SplitSeq(strings.Join(p.lists, separator), separator) {
+			p.addGroup(name)
+		}
+		p.lists = nil
+	}
 }

@@ -27,7 +27,7 @@ func TestExportsAsTheyAreSaved(t *testing.T) {
 		"Excel's UTF-8":      "\ufeff\"E-mail\",Name,Groups,Active\r\nBob@Example.com ,\"B, \"\"Bob\"\"\",\"Release, Qualité Team\",TRUE\r\neve@partner.example,,,TRUE\r\ndave,,,FALSE\r\n,,,\r\n,,,\r\n",
 		"Excel in Germany":   encode(charmap.Windows1252, "Mail;Groups;Enabled;\r\nbob@example.com\u00a0;Release,Qualité Team;WAHR;\r\neve@partner.example;;WAHR;\r\ndave;;FALSCH;\r\n"),
 		"Excel's Unicode":    encode(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "user\tsuspended\tgroups\r\nbob\t\t\"release\nqualite\u0301 team\"\r\neve@partner.example\tno\r\ndave\tyes\t\r\n"),
-		"an old Mac":         "sep=;\rlogin;status;group\rbob;Active;release|qualité-team\reve@partner.example;LOCKED_OUT;\rdave;DEPROVISIONED;",
+		"an old Mac":         "sep=;\rlogin;status;groups\rbob;Active;release|qualité-team\reve@partner.example;LOCKED_OUT;\rdave;DEPROVISIONED;",
 		"a row for each":     "Email Address [Required], Status [READ ONLY], Group Name\nbob, Active, release\n\neve@partner.example, Active\n, Active, rooms\nbob, Active, \"qualité team\"\ndave, Archived\n",
 		"PowerShell's, LDAP": "#TYPE Microsoft.ActiveDirectory.Management.ADUser\nSamAccountName,Enabled,MemberOf\nbob,True,\"CN=Release,OU=All Groups,DC=example,DC=com CN=Qualité Team,CN=Users,DC=example,DC=com\"\neve@partner.example,True,\ndave,False,\n",
 	} {
@@ -145,5 +145,16 @@ func TestAGroupCanBeGivenAsTheFileSpellsIt(t *testing.T) {
 	}
 	if _, err := r.Plan(new(client.Policy), []string{"SignOn"}); err == nil {
 		t.Error("the file may fill the group of those who sign on")
+	}
+}
+
+func TestAGroupWithACommaInItsNameIsNotTwo(t *testing.T) {
+	for _, file := range []string{
+		"user,groups\nbob,\"Staff;Fans, Release\"\ncarol,Staff;Release\n",
+		"user,group\nbob,Staff\nbob,\"Fans, Release\"\n",
+	} {
+		if r, err := Read([]byte(file), ours); err != nil || !reflect.DeepEqual(r.People["bob"].Groups, []string{"staff", "fans,-release"}) {
+			t.Errorf("%q gives %+v: %v", file, r.People["bob"], err)
+		}
 	}
 }
