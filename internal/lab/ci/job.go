@@ -20,12 +20,12 @@ const (
 	timed  class = iota // It runs against the clock, beside others.
 	build               // Other jobs wait for it. It starts however busy the machine is.
 	filler              // Nothing waits for it, and it gets only the time that is left over.
-	store               // It runs against the clock with an S3 store, whose silence fails it. Others yield to it.
+	wide                // It is timed too, but runs many packages or an S3 store, and so gets the share of several jobs.
 	lone                // It measures what a load does to nodes, so it starts once the machine is quiet.
 )
 
 // niceness is how far each class yields to the others.
-var niceness = map[class]int{filler: 19, store: -10}
+var niceness = map[class]int{filler: 19, wide: -10}
 
 // A job is a command of one stage.
 type job struct {

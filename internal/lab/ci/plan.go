@@ -87,10 +87,10 @@ func (p *plan) jobs(stages []string) ([]*job, error) {
 		case "lint":
 			later = append(later, p.known(job{stage: stage, class: filler, args: []string{".ci/lint"}}))
 		case "ceph", "minio":
-			later = append(later, p.known(job{stage: stage, class: store, env: []string{p.programVariable()}, ownMounts: p.canMount, args: []string{".ci/" + stage, ".ci/s3"}}))
+			later = append(later, p.known(job{stage: stage, class: wide, env: []string{p.programVariable()}, ownMounts: p.canMount, args: []string{".ci/" + stage, ".ci/s3"}}))
 		case "readme":
 			env := []string{"GOMAXPROCS=4", "GOFLAGS=" + os.Getenv("GOFLAGS") + " -p=6 -count=1"}
-			later = append(later, p.known(job{stage: stage, env: env, files: onDisk, ownMounts: p.canMount, args: []string{"go", "test", "./..."}}))
+			later = append(later, p.known(job{stage: stage, class: wide, env: env, files: onDisk, ownMounts: p.canMount, args: []string{"go", "test", "./..."}}))
 		case "scenarios":
 			jobs, err := p.scenarios()
 			if err != nil {

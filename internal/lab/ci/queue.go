@@ -107,8 +107,8 @@ func (q *queue) choose(now time.Time, l load) int {
 	if i := first(build, filler); i >= 0 && float64(count[build]+count[filler]) < q.cores/2 {
 		return i
 	}
-	if i := first(timed, store); i >= 0 {
-		against := count[timed] + count[store]
+	if i := first(timed, wide); i >= 0 {
+		against := count[timed] + count[wide]
 		fits := reserved+q.waiting[i].needs() <= fullness*q.cores && !l.shortOfMemory
 		hasRoom := l.busyCores+young < fullness*q.cores
 		// So many run whatever else loads the machine, builds included.
