@@ -1,6 +1,6 @@
 # Two tiers of tests, and clusters in fake time
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: current, but [one queue](one-queue-for-ci.md) has replaced the stages of CI.
 
 **The problem.** On two cores `go test ./...` took 52 minutes and failed. It used about 3,000 CPU seconds, where ten minutes on two cores hold 1,200.
 And its clusters ran against real deadlines, which a starved machine misses. CI took 28 minutes on 32 cores.
