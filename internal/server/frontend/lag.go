@@ -19,9 +19,6 @@ const (
 	replayIdle = 10 * time.Second
 	// A node looks for lag this often.
 	lagEvery = 100 * time.Millisecond
-	// A voucher's own operations wait behind its replays. So it is sent no more while it has
-	// fullBytes to replay, if that is also more than it has recently replayed in a second.
-	fullBytes = 1 << 20
 	// maxSentReplays bounds a backlog's memory. Later replies are merged into the last.
 	maxSentReplays = 256
 )
@@ -42,6 +39,8 @@ type backlog struct {
 	// These are moving sums over the last few replies that it has replayed.
 	doneBytes int
 	doneTime  time.Duration
+
+	capacity capacity
 }
 
 type sentReplay struct {
@@ -51,6 +50,9 @@ type sentReplay struct {
 }
 
 func (b *backlog) add(r sentReplay) {
+	if len(b.sent) == 0 {
+		b.capacity.beginWork(r.at)
+	}
 	b.bytes += r.bytes
 	if len(b.sent) < maxSentReplays {
 		b.sent = append(b.sent, r)
@@ -67,6 +69,7 @@ func (b *backlog) vouched(size uint64, now time.Time) {
 		b.doneTime += b.spentOnOldest(now) - b.doneTime/4
 		b.doneBytes += b.sent[0].bytes - b.doneBytes/4
 		b.bytes -= b.sent[0].bytes
+		b.capacity.noteDone(b.sent[0].bytes, now)
 		b.sent = b.sent[1:]
 		b.vouchedAt = now
 	}
@@ -75,12 +78,6 @@ func (b *backlog) vouched(size uint64, now time.Time) {
 // spentOnOldest returns how long the oldest reply has been the next to be replayed.
 func (b *backlog) spentOnOldest(now time.Time) time.Duration {
 	return min(now.Sub(b.sent[0].at), now.Sub(b.vouchedAt))
-}
-
-// full reports whether a voucher has too many bytes to replay, however few replies they are in.
-func (b *backlog) full() bool {
-	perSecond := float64(b.doneBytes) / max(b.doneTime, time.Millisecond).Seconds()
-	return b.bytes >= fullBytes && float64(b.bytes) > perSecond
 }
 
 func (b *backlog) active(now time.Time) bool { return now.Sub(b.vouchedAt) < replayIdle }

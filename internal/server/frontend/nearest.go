@@ -58,5 +58,5 @@ func (p *panel) maySeat(s *session, now time.Time) bool {
 	}
 	_, counts := voucherOf(p.tip.State.Policy, s.device)
 	isFree := now.After(s.backoffUntil) && !isActive(p.seats, s.user)
-	return counts && isFree && !s.owed.noVouches
+	return counts && isFree && !s.owed.noVouches && s.backlog.capacity.carries(p.demand.perSecond(now), now)
 }

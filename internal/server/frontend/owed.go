@@ -38,6 +38,7 @@ type owed struct {
 	releaseTo   uint64           // if not 0, the client must be led to this size, and asked for a release
 	soloTo      uint64           // it replays by itself until its head is this large
 	seat        seatState
+	replayBytes int // see setSeat
 
 	openReads, openSaves int  // ordered or not
 	bufferedBytes        int  // the memory that they take
@@ -174,10 +175,11 @@ func (o *owed) standing() standing {
 	return standing{o.cursor.NewestSize, o.roundTrip, o.isWaiting, o.waitingSince}
 }
 
-func (o *owed) setSeat(seat seatState) {
+// setSeat is also told about how many bytes of replays the next reply may have, or 0 for the usual number.
+func (o *owed) setSeat(seat seatState, replayBytes int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.seat = seat
+	o.seat, o.replayBytes = seat, replayBytes
 }
 
 // ticketOrdered takes the place of one of the session's tickets.

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/ledger/archive"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/reply"
 	"forkguard.dev/forkguard/internal/server/ledger/tip"
@@ -75,14 +77,17 @@ func (d *voucherState) isActive() bool { return !d.activeUntil.IsZero() }
 // seatChanged must follow each change of whether the session is active, and of how much it has to replay.
 func (s *session) seatChanged() {
 	s.reception.SetUrgent(s.unvouched > 0 || s.isActive()) // saves wait for its vouches
-	window := min(minUnvouched+int(s.owed.standing().roundTrip.Milliseconds()), maxUnvouched)
+	roundTrip := s.owed.standing().roundTrip
+	window, room := min(minUnvouched+int(roundTrip.Milliseconds()), maxUnvouched), s.backlog.room(roundTrip)
 	switch {
-	case !s.isActive():
-		s.owed.setSeat(noSeat)
-	case s.unvouched < window && !s.backlog.full():
-		s.owed.setSeat(seatOpen)
+	case s.isActive() && s.unvouched < window && room > 0:
+		s.owed.setSeat(seatOpen, room)
+	case s.isActive():
+		s.owed.setSeat(seatFull, 0)
+	case room > archive.MessageBytes: // it replays only for its own sake
+		s.owed.setSeat(noSeat, room)
 	default:
-		s.owed.setSeat(seatFull)
+		s.owed.setSeat(noSeat, 0)
 	}
 }
 
@@ -114,6 +119,7 @@ type panel struct {
 	bystanderAt   time.Time       // when a device last had a ticket and could leave replaying to others
 	localActive   []*session
 	shortSince    time.Time
+	sparedSince   time.Time     // when it began to leave a seat that the quorum needs to other nodes, or zero
 	silence       time.Duration // allowed beyond lateAfter
 	advanced      time.Time     // when the vouched head last moved, or was the tip
 	caughtUp      time.Time     // when updates last had no reason to wait for the followers
@@ -125,6 +131,7 @@ type panel struct {
 	vouchLag atomic.Int64 // the excess of delay, for use outside the mutex
 	atWork   crowd
 	delay    vouchDelay
+	demand   demand
 }
 
 type sizeSample struct{ due, vouched uint64 }
@@ -146,6 +153,7 @@ func (p *panel) noteEpoch(e *epoch.Epoch, now time.Time) {
 		p.delay.await(p.due, now)
 	}
 	p.atWork.add(e.Pinned, now)
+	p.demand.add(e, now)
 	p.noteWaitingNodes(e)
 }
 
@@ -216,6 +224,7 @@ func (p *panel) activeVouchers(seats []activeVoucher, now time.Time) []activeVou
 	for i := len(p.localActive) - 1; i >= 0; i-- {
 		switch s := p.localActive[i]; {
 		case p.isLate(s.vouchProgress, now):
+			s.backlog.capacity.isBehind = true
 			if s.backoffUntil = now.Add(minActiveTime); p.vouched.Size < p.past[0].due {
 				p.silence = min(p.silence+lateAfter, maxSilence)
 			}
@@ -252,40 +261,63 @@ func (p *panel) fillSeats(waiting map[*session]struct{}, now time.Time) {
 		mayAddSpare = now.Sub(p.shortSince) >= time.Duration(rank)*turn
 		acceptsBusy = now.Sub(p.shortSince) >= time.Duration(rank)*turn+successorLead/2
 	}
-	for s := range restedFirst(waiting, now) {
+	demand, isSparing := p.demand.perSecond(now), false
+	for s := range fittestFirst(waiting, demand, now) {
 		belowQuorum := len(seats) < need
 		if !mayAddSpare && !belowQuorum {
 			break
 		}
-		goodSpare := mayAddSpare && now.After(s.backoffUntil) && (s.rate <= busyRate || acceptsBusy)
+		isFast := s.backlog.capacity.carries(demand, now)
+		goodSpare := mayAddSpare && isFast && now.After(s.backoffUntil) && (s.rate <= busyRate || acceptsBusy)
 		if !belowQuorum && !goodSpare || isActive(seats, s.user) {
 			continue
 		}
-		if _, counts := voucherOf(policy, s.device); counts && !s.owed.noVouches {
-			p.appoint(s, now)
-			seats = append(seats, activeVoucher{s.user, s.priority, true, s.reached})
-			mayAddSpare, p.shortSince = false, now
+		if _, counts := voucherOf(policy, s.device); !counts || s.owed.noVouches {
+			continue
 		}
+		if isSparing = !isFast && p.maySpare(now); isSparing {
+			break
+		}
+		p.appoint(s, now)
+		seats = append(seats, activeVoucher{s.user, s.priority, true, s.reached})
+		mayAddSpare, p.shortSince = false, now
+	}
+	if len(seats) >= need {
+		p.sparedSince = time.Time{}
 	}
 	p.seats = seats
-	p.lacksVouchers = len(seats) < need
+	p.lacksVouchers = len(seats) < need && !isSparing
 	p.holding = p.mustPauseUpdates(seats, need, now)
 }
 
-// restedFirst yields the sessions that still wait, and last those that are to be left alone.
-func restedFirst(waiting map[*session]struct{}, now time.Time) iter.Seq[*session] {
+// maySpare reports whether a session that is too slow is left alone, though the quorum lacks a voucher. Any
+// node that has a faster one appoints it at once. If none does within lateAfter, the team has no better.
+func (p *panel) maySpare(now time.Time) bool {
+	if p.sparedSince.IsZero() {
+		p.sparedSince = now
+	}
+	return now.Sub(p.sparedSince) < lateAfter
+}
+
+// fittestFirst yields the sessions that still wait. Those that are to rest come late, and those that do not carry the demand last, by their speed.
+func fittestFirst(waiting map[*session]struct{}, demand float64, now time.Time) iter.Seq[*session] {
 	return func(yield func(*session) bool) {
-		var resting []*session
+		var resting, slow []*session
 		for s := range waiting {
 			switch {
 			case !s.owed.standing().isWaiting:
+			case !s.backlog.capacity.carries(demand, now):
+				slow = append(slow, s)
 			case !now.After(s.backoffUntil):
 				resting = append(resting, s)
 			case !yield(s):
 				return
 			}
 		}
-		slices.Values(resting)(yield)
+		slices.SortFunc(slow, func(a, b *session) int {
+			return cmp.Compare(b.backlog.capacity.perSecond, a.backlog.capacity.perSecond)
+		})
+		slices.Values(append(resting, slow...))(yield)
 	}
 }
 

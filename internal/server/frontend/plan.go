@@ -40,7 +40,7 @@ func (o *owed) plan(next *pendingReply, now time.Time) bool {
 		next.startsFrom = 0
 	}
 	if o.shouldReplay(v) {
-		next.ReplayTo = v.tip.Size()
+		next.ReplayTo, next.ReplayBytes = v.tip.Size(), o.replayBytes
 		if need, _ := o.neededSizes(); need > 0 && need < v.policySince { // its receipt is of no use beyond the amendment
 			next.ReplayTo = need
 		}

@@ -73,6 +73,8 @@ type Plan struct {
 	// KeepsFrom, unless 0, says that the jump is only for the reads. It is left out if the client's own state has this size or more, and answers them.
 	KeepsFrom uint64
 	ReplayTo  uint64 // a reply may stop short of this if it grows large
+	// ReplayBytes, unless 0, is about how large that may be. It has at least one epoch.
+	ReplayBytes int
 	// Receipts are in order, and none is before the client's own. The last one that the new head allows is used.
 	Receipts []*Receipt
 	Reads    []*Read
@@ -117,7 +119,7 @@ func (rp *Replier) Reply(c *Cursor, plan Plan) (*proof.Reply, error) {
 	if limits := rp.history.Limits(); b.jumped < limits.Horizon { // there is nothing older to replay
 		b.jumped, b.Reply.Vouches, b.Attestations = limits.Horizon, nil, limits.Attestations
 	}
-	err := b.replay(plan.ReplayTo)
+	err := b.replay(plan.ReplayTo, plan.ReplayBytes)
 	b.receipt = b.receiptAt(b.size(), plan.Receipts)
 	err = cmp.Or(err, b.saves(plan.Saves), b.amendments())
 	if len(b.Reply.Vouches) > 0 && rp.overfill(b.Reply.Amendments) { // replaying brings them a few at a time
@@ -176,8 +178,32 @@ type replyBuilder struct {
 
 func (b *replyBuilder) size() uint64 { return b.jumped + uint64(len(b.Epochs)) }
 
-func (b *replyBuilder) replay(to uint64) (err error) {
+// MaxReplayBytes is for a voucher that is fast and far behind. It keeps all cores of such a one at work.
+const MaxReplayBytes = 4 * archive.MessageBytes
+
+// replay adds epochs up to a size, until they have some bytes. Only the first message's worth may pass
+// that, by its last epoch, since a frame has no room for the largest epoch beside more.
+func (b *replyBuilder) replay(to uint64, wanted int) (err error) {
+	if wanted == 0 || wanted > archive.MessageBytes && b.jumped != b.old.Size { // a jump may bring many amendments
+		wanted = archive.MessageBytes
+	}
 	b.Epochs, err = b.past.Replays(b.jumped, to)
+	bytes := 0
+	for i := 0; i < len(b.Epochs) && err == nil; i++ {
+		if bytes += epoch.ReplaySize(&b.Epochs[i]); bytes >= wanted {
+			b.Epochs = b.Epochs[:i+1]
+		}
+	}
+	for bytes >= archive.MessageBytes && b.size() < to && len(b.Epochs) < proof.MaxEpochs && b.history.Recent(b.size()) {
+		e, err := b.past.Replay(b.size())
+		if err != nil {
+			break // the next reply will report it
+		}
+		if bytes += epoch.ReplaySize(e); bytes > min(wanted, MaxReplayBytes) {
+			break
+		}
+		b.Epochs = append(b.Epochs, *e)
+	}
 	b.wantVector = slices.ContainsFunc(b.Epochs, func(e proof.Epoch) bool { return len(e.Counted) > 0 })
 	return err
 }
