@@ -30,7 +30,8 @@ const (
 type pinOwners struct {
 	mu sync.Mutex
 	epoch.PinTable
-	counts map[uint64]*int // of the owners, by size
+	counts  map[uint64]*int // of the owners, by size
+	touched uint64          // means nothing: it keeps the compiler from dropping reads
 }
 
 func (o *pinOwners) snapshot() epoch.PinTable {
@@ -64,6 +65,7 @@ func (o *pinOwners) addOwners(size uint64, more int) {
 func (o *pinOwners) advance(before *epoch.Epoch, advanced []format.DeviceID, seen format.Seen, ticketed []format.DeviceID) (adds bool, drops []uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.touch(advanced, ticketed)
 	for _, device := range advanced {
 		drops = o.pass(device, seen.At(device), drops)
 	}
@@ -93,6 +95,20 @@ func (o *pinOwners) advance(before *epoch.Epoch, advanced []format.DeviceID, see
 		o.addOwners(o.Size, owners)
 	}
 	return adds, drops
+}
+
+// touch reads the ends of the lists that are about to change, so that the processor waits for them all at once.
+func (o *pinOwners) touch(passing, ticketed []format.DeviceID) {
+	for _, device := range passing {
+		if sizes := o.Of(device); len(sizes) > 0 {
+			o.touched += sizes[0]
+		}
+	}
+	for _, device := range ticketed {
+		if sizes := o.Of(device); len(sizes) > 0 {
+			o.touched += sizes[len(sizes)-1]
+		}
+	}
 }
 
 // pass ends a device's pins up to a size, and appends the sizes that then have no owner.
@@ -145,7 +161,11 @@ func (b *epochBuilder) prepareEnding(items []epoch.Item, horizon uint64, ending 
 
 // takeTickets notes what the items say of their tickets.
 func (b *epochBuilder) takeTickets(items []epoch.Item) {
-	roots := make([]format.Hash, len(items))
+	roots, tickets := make([]format.Hash, len(items)), 0
+	for i := range items {
+		tickets += len(items[i].Pinned)
+	}
+	b.Pinned = slices.Grow(b.Pinned, tickets)
 	for i := range items {
 		item := &items[i]
 		roots[i] = item.Tickets
