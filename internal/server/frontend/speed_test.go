@@ -77,7 +77,7 @@ func TestASlowDeviceVouchesOnlyIfItKeepsUpOrNobodyElseCan(t *testing.T) {
 		slow := f.waitingOf(0, laptop, now.Add(-c.after))
 		waiting := map[*session]struct{}{slow: {}}
 		for device := range format.DeviceID(c.fast) {
-			waiting[f.waitingOf(1+device, 0, now)] = struct{}{}
+			waiting[f.waitingOf(2+device, 0, now)] = struct{}{}
 		}
 		for _, at := range []time.Time{now, now.Add(c.waited)} {
 			p.demand.add(&epoch.Epoch{Bytes: []int{c.demand - int(p.demand.perSecond(at))}}, at)

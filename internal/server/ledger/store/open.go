@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
@@ -121,8 +122,10 @@ func openDB(o Options, damaged func(error) error) (Database, error) {
 	options.DisableConsistencyCheck = o.readOnly                                // a table that is short or absent then fails only its own reads
 	options.DisableAutomaticCompactions = o.KnownDamaged
 	options.DisableTableStats = o.KnownDamaged
-	// Hashes and ciphertext do not compress, but many are repeated: paths, and views.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// Hashes and ciphertext do not compress, but epochs repeat many: paths, and views. So each kind of key asks for
+	// itself, below. Pebble would ignore that if it were given its own profile for no compression, and not a copy.
+	uncompressed := *block.NoCompression
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.UniformDBCompressionSettings(&uncompressed) })
 	options.Levels[0].BlockSize = 16 << 10
 	options.TargetFileSizes[0] = 16 << 20
 	// Little is read and much is written, which wants more levels and smaller steps.
@@ -135,7 +138,9 @@ func openDB(o Options, damaged func(error) error) (Database, error) {
 		if len(first) == 0 || first[0] == 0xff {
 			return pebble.SpanPolicy{}, nil, nil
 		}
-		return pebble.SpanPolicy{}, Key(first[0] + 1), nil
+		// Layers would shrink by a fifteenth, and are rewritten often. The undo log is compressed already.
+		isCompressed := first[0] != KeyLayer && first[0] != KeyUndo
+		return pebble.SpanPolicy{PreferFastCompression: isCompressed}, Key(first[0] + 1), nil
 	}
 	db, err := pebble.Open(o.Dir, options)
 	disk.mayWait.Store(o.Closing != nil)
