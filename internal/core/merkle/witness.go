@@ -166,6 +166,9 @@ func (p *Parser) parse(way format.Tag, depth, nesting int) *Node {
 	default:
 		p.bad = true
 	}
+	if !p.bad {
+		n.sum() // while it is in the processor's cache
+	}
 	return n
 }
 

@@ -33,6 +33,7 @@ var (
 	entryTickets  = flag.Int("tickets", 1330, "tickets in each entry of the log")
 	warmSeconds   = flag.Int("warm", 20, "seconds of history that BenchmarkSustained keeps")
 	hotDirectory  = flag.Bool("hot", false, "all updates of BenchmarkSustained are in one directory")
+	isCold        = flag.Bool("cold", false, "BenchmarkSustained has the kernel forget the tree's pages each second")
 	servesReplays = flag.Bool("replays", true, "BenchmarkSustained builds each epoch's replay, as a node with a voucher does")
 )
 
@@ -80,6 +81,9 @@ func BenchmarkSustained(b *testing.B) {
 	goAsPart("traffic", func() { s.makeEntries(ctx, traffic, entries) })
 	goAsPart("apply", func() { s.applyEntries(entries, replays) })
 	goAsPart("checkpoint", func() { repeat(ctx, 0.5, func() { fx.Must(0, s.checkpoint()) }) })
+	if *isCold {
+		running.Go(func() { repeat(ctx, 1, func() { uncache("*.pages") }) })
+	}
 	goAsPart("prune", func() { s.prune(ctx) })
 	goAsPart("replay", func() {
 		for e := range replays {
@@ -190,7 +194,8 @@ func (s *sustained) prune(ctx context.Context) {
 	}
 }
 
-// BenchmarkVoucher has a voucher decode and replay signed epochs of a mix, one in each reply, or up to so many KiB. A node sends 1,024.
+// BenchmarkVoucher has a voucher decode and replay signed epochs of a mix, one in each reply, or up to so many KiB. A node sends
+// 4,096 to a fast one that is behind.
 func BenchmarkVoucher(b *testing.B) {
 	defer heap.ForNode()()
 	s := openEstate(b)
