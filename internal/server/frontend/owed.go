@@ -175,7 +175,7 @@ func (o *owed) standing() standing {
 	return standing{o.cursor.NewestSize, o.roundTrip, o.isWaiting, o.waitingSince}
 }
 
-// setSeat is also told about how many bytes of replays the next reply may have, or 0 for the usual number.
+// setSeat is also told about how many bytes of replays the next reply may have. Below 0, it may have none.
 func (o *owed) setSeat(seat seatState, replayBytes int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -296,7 +296,7 @@ func (o *owed) reach(v *outlook) uint64 {
 }
 
 func (o *owed) shouldReplay(v *outlook) bool {
-	return o.reach(v) < o.soloTo || o.seat == seatOpen && v.due > o.reach(v)
+	return o.reach(v) < o.soloTo && o.replayBytes >= 0 || o.seat == seatOpen && v.due > o.reach(v)
 }
 
 func (o *owed) isDue(v *outlook) bool {

@@ -80,14 +80,14 @@ func (s *session) seatChanged() {
 	roundTrip := s.owed.standing().roundTrip
 	window, room := min(minUnvouched+int(roundTrip.Milliseconds()), maxUnvouched), s.backlog.room(roundTrip)
 	switch {
-	case s.isActive() && s.unvouched < window && room > 0:
+	case s.owed.noVouches: // it must have all epochs anyway
+		s.owed.setSeat(noSeat, max(room, archive.MessageBytes))
+	case !s.isActive(): // if vouches come while it replays by itself, it is spared the rest
+		s.owed.setSeat(noSeat, cmp.Or(room, -1))
+	case s.unvouched < window && room > 0:
 		s.owed.setSeat(seatOpen, room)
-	case s.isActive():
-		s.owed.setSeat(seatFull, 0)
-	case room > archive.MessageBytes: // it replays only for its own sake
-		s.owed.setSeat(noSeat, room)
 	default:
-		s.owed.setSeat(noSeat, 0)
+		s.owed.setSeat(seatFull, cmp.Or(room, -1))
 	}
 }
 

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ func (o *owed) plan(next *pendingReply, now time.Time) bool {
 		next.startsFrom = 0
 	}
 	if o.shouldReplay(v) {
-		next.ReplayTo, next.ReplayBytes = v.tip.Size(), o.replayBytes
+		next.ReplayTo, next.ReplayBytes = v.tip.Size(), cmp.Or(o.replayBytes, leastRation)
 		if need, _ := o.neededSizes(); need > 0 && need < v.policySince { // its receipt is of no use beyond the amendment
 			next.ReplayTo = need
 		}
