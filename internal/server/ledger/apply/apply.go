@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/ledger/tip"
 	"forkguard.dev/forkguard/internal/server/ledger/tree"
+	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // A Writer is all that changes a ledger's tip. Only one goroutine may apply.
@@ -23,7 +24,8 @@ type Writer struct {
 	applying  sync.Mutex // held for the whole of an entry, so that a checkpoint finds the owners at its tip
 	owners    pinOwners
 	demand    replayDemand
-	usualCost int       // see noteCost
+	lanes     crew.Lanes
+	foresight foresight
 	finishing [4]func() // each returns once the walk of one of the last epochs has been released
 }
 
@@ -50,9 +52,11 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 		left   = structuresOf(items)
 		opened int // of those
 	)
+	wr.foresight.isBehind = began.Sub(wr.foresight.ended) < idleGap
+	defer func() { wr.foresight.ended = time.Now() }()
 	limits, ages := wr.history.LimitsAndAges()
 	beginNext := func() {
-		made = append(made, b.end(nil, 0))
+		made = append(made, b.end(nil, 0, len(left)))
 		b = wr.begin(made[len(made)-1], made, form)
 		b.makeRoom(len(left))
 		opened = 0
@@ -76,10 +80,11 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 			if opened == 0 {
 				opened = b.openAhead(left)
 			}
+			b.callLanes(len(left))
 			left, opened = left[1:], opened-1
 			cost := b.add(entry, entry.Void || limits.Voids(entry, b.apply.Policy) || entry.LacksGrants(b.apply.Policy))
 			used.add(b.apply.Policy, entry.Structure.Principal(), cost)
-			wr.noteCost(&entry.Structure, cost)
+			wr.foresight.noteCost(&entry.Structure, cost)
 		}
 		for j := range items[i].Releases {
 			if b.cost > epochCost {
@@ -88,7 +93,7 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 			b.release(&items[i].Releases[j])
 		}
 	}
-	made = append(made, b.end(items, limits.Horizon))
+	made = append(made, b.end(items, limits.Horizon, 0))
 	if wr.tree.Halted() {
 		return nil
 	}
@@ -131,6 +136,8 @@ type epochBuilder struct {
 	edited [2]*merkle.Node // the roots, once they are stored
 	cost   int             // of its structures
 	stray  int             // about how many bytes the walk has seen for structures that were left out
+
+	hasCalled bool // the lanes, for its end
 }
 
 // begin starts the epoch after before. unpublished are those up to it that the
@@ -202,18 +209,16 @@ func (b *epochBuilder) keepGrants(grants []format.Grant) {
 	}
 }
 
-// work returns about how many plain updates would take as long.
-func (b *epochBuilder) work() int { return max(len(b.Counted), b.cost/(2*epoch.CostPerWeight)) }
-
 // end finishes the epoch. Only the last one of an entry is given its items, and so has tickets.
-func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
+// So many structures are left for the others.
+func (b *epochBuilder) end(items []epoch.Item, horizon uint64, left int) *epoch.Epoch {
 	var finishCommit func()
 	e, tree, version := b.Epoch, b.writer.tree, b.before.Version
 	var ending state.Ending
 	chores := b.prepareEnding(items, horizon, &ending)
 	if len(e.Counted) > 0 && !tree.Halted() {
 		b.edited = [2]*merkle.Node{b.apply.Files, b.apply.Registry}
-		version, finishCommit = tree.Tries.Commit(&b.walk, b.edited, lanesFor(b.work()), chores...)
+		version, finishCommit = tree.Tries.Commit(&b.walk, b.edited, b.endingTeam(left), chores...)
 	} else {
 		for _, chore := range chores {
 			chore()

@@ -7,6 +7,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
+	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // Follow makes the next epoch of another ledger this one's tip.
@@ -32,7 +33,7 @@ func (wr *Writer) ApplyAgain(before, e *epoch.Epoch) error {
 	version := before.Version
 	if len(e.Counted) > 0 {
 		var finish func()
-		version, finish = wr.tree.Tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry}, lanesFor(work))
+		version, finish = wr.tree.Tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry}, crew.Team{Lanes: new(crew.Lanes), Size: lanesFor(work)})
 		finish()
 	}
 	if header, _ := apply.EndAs(&e.Header, &e.Pins); header != e.Header {
