@@ -130,6 +130,7 @@ func openDB(o Options, damaged func(error) error) (Database, error) {
 	options.TargetFileSizes[0] = 16 << 20
 	// Little is read and much is written, which wants more levels and smaller steps.
 	options.Experimental.LevelMultiplier = 5
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 3 } // more than one only while they are behind
 	options.Experimental.MultiLevelCompactionHeuristic = pebble.NoMultiLevel{}
 	options.Experimental.ReadSamplingMultiplier = -1 // or scanning a range has it compacted
 	// No table holds two kinds of key. Those of epochs then overlap nothing, and
