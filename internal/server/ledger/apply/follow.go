@@ -2,10 +2,13 @@ package apply
 
 import (
 	"fmt"
+	"sync/atomic"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/server/ledger/layers"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/sys/crew"
 )
@@ -26,6 +29,13 @@ func (wr *Writer) ApplyAgain(before, e *epoch.Epoch) error {
 	w := new(merkle.Walk)
 	w.Record()
 	defer w.Release()
+	structures, weight := make([]*format.Structure, len(e.Counted)), 0
+	for i := range e.Counted {
+		structures[i] = &e.Counted[i].Structure
+		weight += epoch.Weight(structures[i])
+	}
+	team := crew.Team{Lanes: new(crew.Lanes), Size: lanesFor(weight)}
+	before.Version.OpenAhead(w, waysOf(structures...), team)
 	apply, work := wr.history.Reapply(before.View(), w, e)
 	if err := w.Err(); err != nil {
 		return err
@@ -33,8 +43,12 @@ func (wr *Writer) ApplyAgain(before, e *epoch.Epoch) error {
 	version := before.Version
 	if len(e.Counted) > 0 {
 		var finish func()
-		version, finish = wr.tree.Tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry}, crew.Team{Lanes: new(crew.Lanes), Size: lanesFor(work)})
+		edited := [2]*merkle.Node{apply.Files, apply.Registry}
+		version, finish = wr.tree.Tries.Commit(w, edited, team)
 		finish()
+		var edits atomic.Pointer[layers.Edits]
+		edits.Store(layers.EditsOf(w, before.Version, edited))
+		e.TakeEdits = func() *layers.Edits { return edits.Swap(nil) }
 	}
 	if header, _ := apply.EndAs(&e.Header, &e.Pins); header != e.Header {
 		return fmt.Errorf("epoch %d does not lead to its header", e.Header.Number)
