@@ -268,14 +268,15 @@ func (p *panel) fillSeats(waiting map[*session]struct{}, now time.Time) {
 			break
 		}
 		isFast := s.backlog.capacity.carries(demand, now)
-		goodSpare := mayAddSpare && isFast && now.After(s.backoffUntil) && (s.rate <= busyRate || acceptsBusy)
+		isFastEnough := isFast || acceptsBusy && s.backlog.capacity.carries(demand/spareShortfall, now)
+		goodSpare := mayAddSpare && isFastEnough && now.After(s.backoffUntil) && (s.rate <= busyRate || acceptsBusy)
 		if !belowQuorum && !goodSpare || isActive(seats, s.user) {
 			continue
 		}
 		if _, counts := voucherOf(policy, s.device); !counts || s.owed.noVouches {
 			continue
 		}
-		if isSparing = !isFast && p.maySpare(now); isSparing {
+		if isSparing = belowQuorum && !isFast && p.maySpare(now); isSparing {
 			break
 		}
 		p.appoint(s, now)

@@ -18,6 +18,8 @@ const (
 	leastTrial = 2 * lateAfter
 	// A link may get better, and a machine less busy. So a limit counts for twice as much after this long.
 	limitDoubling = 30 * time.Second
+	// A burst can outrun every device. If no faster one is found, the spare seat goes to one that falls short by at most this factor.
+	spareShortfall = 4
 	// demandMemory is about how far back the history's growth is measured.
 	demandMemory = time.Second
 )

@@ -67,13 +67,14 @@ func TestASlowDeviceVouchesOnlyIfItKeepsUpOrNobodyElseCan(t *testing.T) {
 	}{
 		{name: "a light load", demand: laptop / 2, fast: 1, isAsked: true},
 		{name: "no spare", demand: demand, fast: 2, waited: time.Second},
+		{name: "a spare that is not much too slow", demand: 2 * laptop, fast: 2, waited: time.Second, isAsked: true},
 		{name: "other nodes first", demand: demand, fast: 1, waited: lateAfter / 2},
 		{name: "no other node has any", demand: demand, fast: 1, waited: lateAfter, isAsked: true},
 		{name: "an old measurement", demand: demand, fast: 1, after: 4 * limitDoubling, isAsked: true},
 	} {
 		f, now := bareFront(), time.Now()
 		p := &f.vouchers
-		p.broadcast = func(PeerMsg) {}
+		p.broadcast, p.shortSince = func(PeerMsg) {}, now
 		slow := f.waitingOf(0, laptop, now.Add(-c.after))
 		waiting := map[*session]struct{}{slow: {}}
 		for device := range format.DeviceID(c.fast) {
