@@ -48,7 +48,7 @@ func TestAllChecksAgreeOnPointsOfSmallOrder(t *testing.T) {
 				sig[32] = s
 				batch := slices.Repeat(SignatureBatch{{honest.Public(), Claim{}, honest.Sign(Claim{})}}, 3)
 				batch.Add(key, Claim{}, sig)
-				got := [...]bool{key.Signed(Claim{}, sig), key.SignedAgain(Claim{}, sig), batch.Valid()}
+				got := [...]bool{key.signed(nil, Claim{}, &sig), key.SignedAgain(Claim{}, sig), batch.Valid()}
 				if slices.Contains(got[:], s != 0) {
 					t.Fatalf("with key %v, R %v and S %d, the plain check, the table and a batch say %v", key, r, s, got)
 				}
@@ -114,7 +114,7 @@ func BenchmarkChecker(b *testing.B) {
 	}
 	b.Run("plain", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
-			key.Public().Signed(claims[i%len(claims)], signatures[i%len(claims)])
+			key.Public().signed(nil, claims[i%len(claims)], &signatures[i%len(claims)])
 		}
 	})
 	b.Run("table", func(b *testing.B) {

@@ -169,6 +169,14 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 // Signed reports whether sig is k's signature of the claim.
 func (k PublicKey) Signed(c Claim, sig Signature) bool {
+	return k.signed(frequentKeys.find(k), c, &sig)
+}
+
+// signed takes what the cache has of k, or nil. A signature that its table does not confirm is left to the plain check.
+func (k PublicKey) signed(known *cachedKey, c Claim, sig *Signature) bool {
 	signaturesChecked.Add(1)
+	if known != nil && known.table.Load() != nil && known.solves(c, sig) {
+		return true
+	}
 	return ed25519.VerifyWithOptions(k[:], c.bytes(), sig[:], zip215)
 }
