@@ -139,6 +139,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [build-caches](build-caches.md): a verified cache for build tools, and its round trips.
 - [doing-less](doing-less.md): a count of frames, signatures and garbage, and two things that lost.
 - [the-cost-of-an-exchange](the-cost-of-an-exchange.md): what a read and a save cost a device, and why that is not halved.
+- [the-account-of-an-operation](the-account-of-an-operation.md): the same for devices and nodes with the kernel, each wait of a lone save, and homes on a disk.
 - [deciding-delivery](deciding-delivery.md): one pure function says when a result may be given out.
 - [ten-times-the-peak](ten-times-the-peak.md): what gives way on separate machines.
 - [what-a-large-team-costs-a-reply](what-a-large-team-costs-a-reply.md): tallies and vectors with 25,000 devices, and what cannot go.

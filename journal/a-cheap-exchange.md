@@ -31,7 +31,7 @@ Two trials showed what that costs.
 
 ## The design
 
-- **Sockets make raw system calls** (`sys/socket`). They never block, so the scheduler need not know. That is so for every connection, on devices too.
+- **Sockets make raw system calls** (`sys/socket`). They never block, so the scheduler need not know. That was meant for devices too, but [came to them later](the-account-of-an-operation.md#what-each-change-gains).
 - **Sessions' sockets leave Go's poller** for an epoll set, which is muted between a crowded node's items. Each beat takes all that has arrived, with one `read` for each socket, and then makes the item.
   Vouchers are heard at once. A beat that finds nothing is the last, so an idle node sleeps and a lone user waits for no beat. A socket that cannot be polled, as in fake time, has a goroutine wait for its next frame. All above that is the same code.
 - **A few workers run all sessions** (`sys/crew`), one for each six that have something to do. The trial in which one loop served all stopped whenever a session blocked, and there are a dozen places where one can.
