@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times login, the trade of a token and "user sync" in a company of some size, with glewlwyd as the provider.
-# Usage: bench/signon.sh PROGRAM [PEOPLE]. It needs glewlwyd, sqlite3, openssl, curl and jq, and the ports 4594, 7443 and 8250.
+# Usage: bench/signon.sh PROGRAM [PEOPLE]. It needs glewlwyd, sqlite3, openssl, curl and jq, and the ports 4594, 7443, 7444 and 8250.
 set -euo pipefail
 program=$(realpath "$1") people=${2:-4000} work=$(mktemp -d) started=()
 trap 'set +e; kill "${started[@]}"; wait; "$program" dev down "$work/c" >/dev/null; rm -rf "$work"' EXIT
@@ -14,7 +14,7 @@ timed() {
   echo -n "$(((${EPOCHREALTIME/./} - began) / 1000)) "
 }
 
-"$program" dev up c --users alice,signon >/dev/null 2>&1
+"$program" dev up c --users alice,signon,builds >/dev/null 2>&1
 invitation=$(as alice invite)
 seq "$people" | xargs -P "$(nproc)" -I % "$program" --home c/users/u% join --user u% --device laptop "$invitation" >requests 2>fingerprints
 as alice approve --fingerprints fingerprints --group signon requests >/dev/null
@@ -44,35 +44,28 @@ while [ -n "$1" ]; do set -- "$(curl -s -b "$PERSON.jar" -o /dev/null -w '%{redi
 END
 chmod +x browser
 
-# serve starts the service, with a rule for one subject.
+# serve starts a service as a user, and makes its client at the provider.
 serve() {
-  cat >signon.toml <<END
-address = "127.0.0.1:7443"
-people = { issuer = "$api/oidc", client-id = "fg", scopes = [], old-sessions = true, user-claim = "name", domains = ["example.com"] }
-job = [{ name = "build", issuer = "$api/oidc", claims = { sub = "$1" }, paths = ["/out"], write = true }]
-END
-  rm -f address
-  "$program" --home c/users/signon signon signon.toml >address 2>log & started[1]=$!
-  until [ -s address ]; do kill -0 $!; sleep 0.1; done
+  printf 'address = "127.0.0.1:%d"\n%s\n' "$2" "$3" >"$1.toml"
+  "$program" --home "c/users/$1" signon "$1.toml" >"$1.address" 2>>log & started+=($!)
+  until [ -s "$1.address" ]; do kill -0 $!; sleep 0.1; done
+  export FORKGUARD_SIGNON=$(<"$1.address")
+  redirect=$(grep -oP 'redirect=\K.*' log)
+  ask admin POST client/ '{"client_id": "'"${4:-$FORKGUARD_SIGNON}"'", "enabled": true, "redirect_uri": ["'"$redirect"'"], "authorization_type": ["code", "id_token"]}'
 }
-serve nobody
-export FORKGUARD_SIGNON=$(<address)
-for client in fg "$FORKGUARD_SIGNON"; do
-  ask admin POST client/ '{"client_id": "'"$client"'", "enabled": true, "redirect_uri": ["'"$(grep -oP 'redirect=\K.*' log)"'"], "authorization_type": ["code", "id_token"]}'
-done
+serve signon 7443 "people = { issuer = '$api/oidc', client-id = 'fg', scopes = [], old-sessions = true, user-claim = 'name', domains = ['example.com'] }" fg
 for person in new{1..5}; do
   ask admin POST user/ '{"username": "'$person'", "name": "'$person'@example.com", "password": "password", "scope": ["openid", "g_profile"]}'
   ask $person POST auth/ '{"username": "'$person'", "password": "password"}'
-  for client in fg "$FORKGUARD_SIGNON"; do ask $person PUT "auth/grant/$client" '{"scope": "openid"}'; done
+  ask $person PUT auth/grant/fg '{"scope": "openid"}'
 done
 
 echo "login, first device: $(for person in new{1..5}; do PERSON=$person timed as $person login; done)"
 echo "its first read: $(for person in new{1..5}; do timed as $person ls /; done)"
 echo "login, next device: $(for person in new{1..5}; do PERSON=$person timed as $person-2 login --device second; done)"
 echo "login --revoke: $(PERSON=new1 timed as new1 login --revoke second)"
-redirect=$(grep -oP 'redirect=\K.*' log) subject=$(as alice cat /.signon/new1 | jq -r .subject)
-kill "${started[1]}"; wait "${started[1]}"
-serve "$subject"
+serve builds 7444 "job = [{ name = 'build', issuer = '$api/oidc', claims = { sub = $(as alice cat /.signon/new1 | jq .subject) }, paths = ['/out'], write = true }]"
+ask new1 PUT "auth/grant/$FORKGUARD_SIGNON" '{"scope": "openid"}'
 echo "token trade: $(for nonce in {1..5}; do
   curl -s -b new1.jar -o /dev/null -w '%{redirect_url}' "$api/oidc/auth?response_type=id_token&scope=openid&g_continue&nonce=$nonce&client_id=$FORKGUARD_SIGNON&redirect_uri=$redirect" |
     grep -oP 'id_token=\K[^&]*' >identity

@@ -35,6 +35,8 @@ Its limit is ten people and not a share, since 5% of 4,000 would pass a file tha
 - The age of a session seemed a standard thing to demand. The first real provider, glewlwyd 2.7, sends an `auth_time` of 0 in the code flow. Hence `old-sessions`.
 - A crash between enrolling a newcomer and adding her to the group seemed to fail safely. An independent review saw that `user sync` would then never revoke her. A file now names her until both steps are done.
 - The same review kept three leavers in: one whose user has a capital, one in a second column of status, and one under a heading where "true" means gone. It no longer guesses what a yes means.
+- One service served both people and jobs, and refused a trade while a private directory lay inside the rule's paths. An independent test made one after the trade, and the running token was given its keys,
+  since its maker was an administrator. Jobs now have a service of their own, whose user is none, and that check is gone.
 
 ## What stands in the way
 

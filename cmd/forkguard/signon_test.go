@@ -89,7 +89,7 @@ func TestSigningOnAtARealProvider(t *testing.T) {
 	s.needs("glewlwyd")
 	s.needs("sqlite3")
 	at := s.glewlwyd()
-	s.ok(at + fmt.Sprintf(`forkguard dev up c --nodes 1 --users alice,signon,carol
+	s.ok(at + fmt.Sprintf(`forkguard dev up c --nodes 1 --users alice,signon,carol,builds
 		alice mkdir /out; alice rule set /out --readers everyone
 		cat >signon.toml <<-END
 		address = "127.0.0.1:%d"
@@ -101,17 +101,20 @@ func TestSigningOnAtARealProvider(t *testing.T) {
 		old-sessions = true # Its auth_time is always 0.
 		port = %d
 		domains = ["example.com"]
+		END
+		cat >jobs.toml <<-END
+		address = "127.0.0.1:%d"
 		[[job]]
 		name = "release"
 		issuer = "$api/oidc"
 		claims = { sub = "SUBJECT" }
 		paths = ["/out"]
 		write = true
-		END`, loopback.SparePort(), loopback.SparePort()))
+		END`, loopback.SparePort(), loopback.SparePort(), loopback.SparePort()))
 	const serve = "exec forkguard --home c/users/signon signon signon.toml"
 	s.exits(1, serve, "user admin signon yes")
 	s.ok("alice user admin signon yes")
-	service := s.background(at + serve + " >address 2>log")
+	s.background(at + serve + " >address 2>log")
 	s.ok(at + `until test -s address; do sleep 0.05; done
 		client forkguard $(grep -oP 'redirect=\K.*' log) '"confidential": true, "password": "secret", "authorization_type": ["code"], "token_endpoint_auth_method": ["client_secret_basic"]'
 		person bob Bob@example.com verified; person eve bob@example.com unverified; person carol carol@example.com verified`)
@@ -129,22 +132,25 @@ func TestSigningOnAtARealProvider(t *testing.T) {
 	s.prints("forkguard cat /hello", "hello\n")
 
 	// The provider stands in for a platform too, with a client that has the service's address for its name.
-	const identity = `identity() {
-		curl -s -b bob.jar -o /dev/null -w '%{redirect_url}' -G $api/oidc/auth -d 'response_type=id_token&scope=openid&g_continue' -d nonce=$RANDOM \
-			--data-urlencode client_id=$(<address) -d redirect_uri=http://127.0.0.1/unused | grep -oP 'id_token=\K[^&]*'
-	}; `
-	s.ok(at + identity + `client $(<address) http://127.0.0.1/unused '"authorization_type": ["id_token"]'
-		as bob PUT auth/grant/$(<address) '{"scope": "openid"}'; identity >identity`)
-	s.exits(1, at+"forkguard token trade release identity", "the claim sub is")
+	const serveJobs = "exec forkguard --home c/users/builds signon jobs.toml"
+	s.exits(1, strings.Replace(serveJobs, "builds", "alice", 1), "is an administrator")
+	service := s.background(at + serveJobs + " >jobs 2>jobs.log")
+	s.ok(at + `until test -s jobs; do sleep 0.05; done
+		client $(<jobs) http://127.0.0.1/unused '"authorization_type": ["id_token"]'
+		as bob PUT auth/grant/$(<jobs) '{"scope": "openid"}'
+		curl -s -b bob.jar -o /dev/null -w '%{redirect_url}' -G $api/oidc/auth -d 'response_type=id_token&scope=openid&g_continue&nonce=1' \
+			--data-urlencode client_id=$(<jobs) -d redirect_uri=http://127.0.0.1/unused | grep -oP 'id_token=\K[^&]*' >identity`)
+	const trade = "forkguard token trade --service $(<jobs) release "
+	s.exits(1, at+trade+"identity", "the claim sub is")
 	service.Process.Signal(os.Interrupt)
 	service.Wait()
-	s.exits(3, at+"forkguard token trade release identity", "no answer from the sign-on service")
+	s.exits(3, at+trade+"identity", "no answer from the sign-on service")
 	subject := strings.Trim(s.ok(`alice cat /.signon/bob | grep -oP '"subject":\K"[^"]*'`), "\"\n")
-	s.ok("sed -i s/SUBJECT/" + subject + "/ signon.toml")
-	s.background(at + serve + " >again 2>log")
-	s.prints(at+`until test -s again; do sleep 0.05; done; cmp address again
-		FORKGUARD_TOKEN=$(forkguard token trade release - <identity) forkguard --home job put - /out/tool <<<built; alice cat /out/tool`, "built\n")
-	s.exits(1, at+"forkguard token trade release identity", "traded already")
+	s.ok("sed -i s/SUBJECT/" + subject + "/ jobs.toml")
+	s.background(at + serveJobs + " >again 2>jobs.log")
+	s.prints(at+`until test -s again; do sleep 0.05; done; cmp jobs again
+		FORKGUARD_TOKEN=$(`+trade+`- <identity) forkguard --home job put - /out/tool <<<built; alice cat /out/tool`, "built\n")
+	s.exits(1, at+trade+"identity", "traded already")
 
 	s.prints("printf 'email\\r\\ncarol@example.com\\r\\n' | alice user sync - --domain example.com", "revoke bob\n")
 	s.exits(1, "forkguard cat /hello", "revoked")

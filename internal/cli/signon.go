@@ -41,7 +41,8 @@ func newSignon(a *app) *cobra.Command {
 FILE names the providers and the rules: see docs/signon.md. It prints its address, which
 you publish where only you can edit it, and logs all that it grants or refuses.
 
-Give it a user and a machine of its own. To enrol people, that user must be an administrator.`,
+Give it a user and a machine of its own. One for people must be an administrator's, and
+one for jobs must not be, so run one of each.`,
 		Example: "  forkguard signon signon.toml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

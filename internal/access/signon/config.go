@@ -67,8 +67,8 @@ func ParseConfig(file []byte) (*Config, error) {
 		return nil, errors.New("address must be the HOST:PORT at which callers reach this service")
 	}
 	c.Listen = cmp.Or(c.Listen, c.Address)
-	if c.People == nil && len(c.Jobs) == 0 {
-		return nil, errors.New("there is no [people] and no [[job]]")
+	if (c.People == nil) == (len(c.Jobs) == 0) {
+		return nil, errors.New("give [people] or [[job]], but not both: the first takes an administrator, whose rights no job may have")
 	}
 	if c.People != nil {
 		if err := c.People.complete(); err != nil {
@@ -111,13 +111,20 @@ func (p *PeopleConfig) complete() error {
 	return nil
 }
 
+func (p *PeopleConfig) homeDomain() string {
+	if len(p.Domains) == 0 {
+		return ""
+	}
+	return p.Domains[0]
+}
+
 // ownerClaims each say whose job it is. On a platform that strangers share, all others can be the same for a stranger's job.
 var ownerClaims = []string{"sub", "repository_id", "repository_owner_id", "project_id", "namespace_id"}
 
 func (r *JobRule) complete() error {
 	r.TTL = cmp.Or(r.TTL, time.Hour)
 	for i, dir := range r.Paths {
-		if r.Paths[i] = path.Clean(dir); !path.IsAbs(dir) || r.Paths[i] == "/" || r.Paths[i] == accountsDir || isBelow(r.Paths[i], accountsDir) {
+		if r.Paths[i] = path.Clean(dir); !path.IsAbs(dir) || r.Paths[i] == "/" {
 			return fmt.Errorf("%q cannot be among the paths: give directories such as /build/out", dir)
 		}
 	}
@@ -138,5 +145,3 @@ func (r *JobRule) complete() error {
 	}
 	return nil
 }
-
-func isBelow(name, dir string) bool { return strings.HasPrefix(name, dir+"/") }

@@ -110,7 +110,7 @@ func (l *lender) try(ctx context.Context) error {
 // lend returns a token that lasts for the rule's time, and up to a quarter more.
 func (l *lender) lend(ctx context.Context) (Loan, error) {
 	loan, err, _ := l.asking.Do("", func() (any, error) {
-		if err := l.checkNoPrivateDir(ctx); err != nil {
+		if err := l.checkNoAdministrator(ctx); err != nil {
 			return Loan{}, err
 		}
 		if time.Until(l.latest.Expires) >= l.TTL {
@@ -126,20 +126,13 @@ func (l *lender) lend(ctx context.Context) (Loan, error) {
 	return loan.(Loan), err
 }
 
-// checkNoPrivateDir keeps an administrator, who can read everything, from lending the keys of a directory that the rule has overlooked.
-func (l *lender) checkNoPrivateDir(ctx context.Context) error {
-	rules, err := l.client.Rules(ctx)
-	if err != nil {
-		return err
+// checkNoAdministrator keeps a token from opening every private directory inside its paths, even those that are made later.
+func (l *lender) checkNoAdministrator(ctx context.Context) error {
+	isAdmin, err := isAdministrator(ctx, l.client)
+	if isAdmin {
+		return fmt.Errorf("%s is an administrator, whose tokens would open private directories: run the service for jobs as another user", l.client.Status().User)
 	}
-	for _, r := range rules {
-		isPrivate := r.Readers != nil && !slices.Contains(r.Readers, client.Everyone)
-		isInside := slices.ContainsFunc(l.Paths, func(dir string) bool { return isBelow(r.Path, dir) })
-		if isPrivate && isInside && !slices.Contains(l.Paths, r.Path) {
-			return fmt.Errorf("the token would open the private directory %s: move that, or add it to the paths", r.Path)
-		}
-	}
-	return nil
+	return err
 }
 
 // spent remembers the identity tokens that have been traded, across restarts too. Each is an empty file, in a folder for the hour in which it expires.

@@ -30,7 +30,7 @@ paths = ["/out"]
 func withJobs(t *testing.T) *company {
 	c := newCompany(t)
 	c.makeZone("/out", client.Everyone)
-	must(t, home.Dir(c.lab.Home("signon")).ChangeSettings(func(s *home.Settings) error { s.UnattendedTokens = true; return nil }))
+	must(t, home.Dir(c.lab.Home("builds")).ChangeSettings(func(s *home.Settings) error { s.UnattendedTokens = true; return nil }))
 	must(t, c.start(forJobs))
 	return c
 }
@@ -77,14 +77,14 @@ func TestAJobGetsWhatItsRuleGives(t *testing.T) {
 	if next, err := c.trade("release", nil); err != nil || next.ID != release.ID {
 		t.Errorf("the next job has got %q: %v", next.ID, err)
 	}
-	must(t, c.alice.RevokeToken(t.Context(), "signon", release.ID))
+	must(t, c.alice.RevokeToken(t.Context(), "builds", release.ID))
 	next, err := c.trade("release", nil)
 	must(t, err)
 	must(t, c.save(next, "/out/tool"))
 
-	c.makeZone("/out/keys", "alice")
-	if _, err := c.trade("test", nil); err == nil || !strings.Contains(err.Error(), "private directory /out/keys") {
-		t.Errorf("with a private directory inside it has ended with %v", err)
+	must(t, c.alice.SetAdmin(t.Context(), "builds", true))
+	if _, err := c.trade("test", nil); err == nil || !strings.Contains(err.Error(), "is an administrator") {
+		t.Errorf("with an administrator for a maker it has ended with %v", err)
 	}
 }
 
@@ -139,20 +139,20 @@ func TestAFileThatWouldAdmitStrangersIsRefused(t *testing.T) {
 	const people = "[people]\nclient-id = 'a'\n"
 	for text, reason := range map[string]string{
 		job: "a stranger's job",
-		job + "claims = {ref = 'refs/heads/main'}":                       "a stranger's job",
-		job + "claims = {repository = 'acme/app'}":                       "a stranger's job",
-		job + "claims = {sub = 'repo:*'}":                                "a stranger's job",
-		job + "claims = {sub = ['repo:acme/app', 'repo:*']}":             "a stranger's job",
-		job + "claims = {project_id = 1, ref = 'release*'}":              "cannot be a claim's value",
-		job + "claims = {project_id = 1, ref = '*'}":                     "cannot be a claim's value",
-		job + "claims = {project_id = ''}":                               "cannot be a claim's value",
-		job + "claims = {project_id = 1, ref = []}":                      "needs a value",
-		job + "claims = {project_id = 1}\nclaim = {ref = 'main'}":        "no such field",
-		job + "claims = {project_id = 1}\nttl = 3600":                    "ttl must be",
-		job + "claims = {project_id = 1}\n" + job:                        "two jobs",
-		strings.Replace(job, "/out", "/out/..", 1):                       "among the paths",
-		strings.Replace(job, "/out", "/.signon", 1):                      "among the paths",
-		people + "issuer = 'https://id.example'":                         "anybody with an account",
+		job + "claims = {ref = 'refs/heads/main'}":                "a stranger's job",
+		job + "claims = {repository = 'acme/app'}":                "a stranger's job",
+		job + "claims = {sub = 'repo:*'}":                         "a stranger's job",
+		job + "claims = {sub = ['repo:acme/app', 'repo:*']}":      "a stranger's job",
+		job + "claims = {project_id = 1, ref = 'release*'}":       "cannot be a claim's value",
+		job + "claims = {project_id = 1, ref = '*'}":              "cannot be a claim's value",
+		job + "claims = {project_id = ''}":                        "cannot be a claim's value",
+		job + "claims = {project_id = 1, ref = []}":               "needs a value",
+		job + "claims = {project_id = 1}\nclaim = {ref = 'main'}": "no such field",
+		job + "claims = {project_id = 1}\nttl = 3600":             "ttl must be",
+		job + "claims = {project_id = 1}\n" + job:                 "two jobs",
+		strings.Replace(job, "/out", "/out/..", 1):                "among the paths",
+		people + job:                             "not both",
+		people + "issuer = 'https://id.example'": "anybody with an account",
 		people + "issuer = 'http://id.example'\ndomains = ['a.example']": "https://",
 	} {
 		if _, err := ParseConfig([]byte("address = 'signon.example:7443'\n" + text)); err == nil || !strings.Contains(err.Error(), reason) {
@@ -164,7 +164,7 @@ func TestAFileThatWouldAdmitStrangersIsRefused(t *testing.T) {
 func TestARuleThatCannotWriteIsFoundAtTheStart(t *testing.T) {
 	c := withJobs(t)
 	c.stop()
-	c.lab.CloseClient("signon")
+	c.lab.CloseClient("builds")
 	must(t, c.alice.SetRule(t.Context(), client.Rule{Path: "/out", Readers: []string{client.Everyone}, Writers: []string{"alice"}}))
 	if err := c.start(forJobs); err == nil || !strings.Contains(err.Error(), "among the writers of /out") {
 		t.Errorf("starting has ended with %v", err)

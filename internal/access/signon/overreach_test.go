@@ -5,25 +5,22 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // "user sync" takes bob@example.com and bob for one person, and so must a sign-on.
 func TestALeaverWhoseNameIsAWholeAddressStaysOut(t *testing.T) {
-	openbug.Expect(t)
 	c := withPeople(t)
 	request, _ := c.newRequest("bob@example.com", "laptop", c.alice.Invitation())
 	must(t, c.alice.Enrol(t.Context(), request))
 	must(t, c.alice.Revoke(t.Context(), "bob@example.com"))
 	if _, err := c.login(bob, "phone"); err == nil {
-		openbug.Shown(t, "he has enrolled a device")
+		t.Errorf("he has enrolled a device")
 	} else if !errors.Is(err, ErrRefused) {
 		t.Fatal(err)
 	}
 }
 
 func TestALentTokenDoesNotOpenALaterPrivateDirectory(t *testing.T) {
-	openbug.Expect(t)
 	c := withJobs(t)
 	loan, err := c.trade("test", nil)
 	must(t, err)
@@ -37,6 +34,6 @@ func TestALentTokenDoesNotOpenALaterPrivateDirectory(t *testing.T) {
 	must(t, err)
 	defer job.Close(t.Context())
 	if text, _, err := job.ReadFile(t.Context(), "/out/keys/release"); err == nil {
-		openbug.Shown(t, "a job has read %q, which is for alice alone", text)
+		t.Errorf("a job has read %q, which is for alice alone", text)
 	}
 }

@@ -64,16 +64,16 @@ func isAdministrator(ctx context.Context, c *client.Client) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return userOf(policy, c.Status().User).Admin, nil
+	return userOf(policy, c.Status().User, "").Admin, nil
 }
 
-// userOf returns a user with no name if there is none. Names that differ only in case count as one.
-func userOf(policy *client.Policy, name string) (found client.User) {
+// userOf returns a user with no name if there is none. Names count as one if they differ only in case, or in the home domain.
+func userOf(policy *client.Policy, name, homeDomain string) (found client.User) {
 	for _, u := range policy.Users {
 		if u.Name == name {
 			return u
 		}
-		if strings.EqualFold(u.Name, name) {
+		if folded, _ := UserName(u.Name, homeDomain); strings.EqualFold(folded, name) {
 			found = u
 		}
 	}
@@ -147,7 +147,7 @@ func (p *people) nameOf(token *identity) (string, error) {
 	case !slices.Contains(p.Domains, domain):
 		return "", refusef("%q is in no domain that is admitted", login)
 	}
-	name, _ := UserName(login, p.Domains[0])
+	name, _ := UserName(login, p.homeDomain())
 	return name, nil
 }
 
@@ -179,7 +179,7 @@ func (p *people) admit(ctx context.Context, who account, do func(client.User) er
 	if err != nil {
 		return err
 	}
-	u := userOf(policy, who.User)
+	u := userOf(policy, who.User, p.homeDomain())
 	if err := checkStanding(u, who.User); err != nil {
 		return err
 	}
@@ -256,7 +256,7 @@ func (p *people) enrol(ctx context.Context, in enrolment) (done struct{}, err er
 			}
 		}
 		check := func(policy *client.Policy) error {
-			u := userOf(policy, who.User)
+			u := userOf(policy, who.User, p.homeDomain())
 			return errors.Join(checkStanding(u, who.User), checkRoom(u, request))
 		}
 		if err := p.client.EnrolIf(ctx, check, request); err != nil {

@@ -76,7 +76,7 @@ func (c *company) hasDevices(user string, want ...string) {
 	c.Helper()
 	policy, err := c.alice.Policy(c.Context())
 	must(c, err)
-	if got := devicesOf(userOf(policy, user)); !slices.Equal(got, want) {
+	if got := devicesOf(userOf(policy, user, "")); !slices.Equal(got, want) {
 		c.Errorf("%s has %q, not %q", user, got, want)
 	}
 }

@@ -5,7 +5,7 @@
 //   - A caller knows the service by the key in its [Address], so nobody else can hand it a file system (address.go).
 //   - A person's sign-on is good for one purpose, which its nonce names, and its code reaches only the service that it was meant for (login.go).
 //   - A sign-on gives an existing user's name only to the account that has it, and only while that user is in [Group] (people.go).
-//   - A job's identity token is for this service alone, is traded once, and gets what one rule gives (jobs.go).
+//   - A job's identity token is for this service alone, is traded once, and gets what one rule gives, from a user who is no administrator (jobs.go).
 package signon
 
 import (

@@ -98,7 +98,7 @@ func (p *provider) sign(c claims) string {
 	return token
 }
 
-// A company has the administrators alice and signon, and carol, whom alice has approved.
+// A company has the administrators alice and signon, and carol and builds, whom alice has approved.
 type company struct {
 	*testing.T
 	lab      *inproc.Cluster
@@ -115,7 +115,7 @@ func newCompany(t *testing.T) *company {
 }
 
 func newLab(t *testing.T) *inproc.Cluster {
-	lab := inproc.Start(t, 1, "alice", "signon", "carol")
+	lab := inproc.Start(t, 1, "alice", "signon", "carol", "builds")
 	must(t, lab.Client("alice").SetAdmin(t.Context(), "signon", true))
 	return lab
 }
@@ -132,11 +132,13 @@ func (c *company) start(text string) error {
 	c.Cleanup(func() { listener.Close() })
 	config, err := ParseConfig(fmt.Appendf(nil, "address = %q\n%s", listener.Addr(), strings.ReplaceAll(text, "ISSUER", c.provider.URL)))
 	must(c, err)
+	user := "builds"
 	if config.People != nil {
+		user = "signon"
 		config.People.Port = loopback.SparePort()
 	}
-	options := Options{Home: c.lab.Home("signon"), Patience: time.Minute, Log: slog.New(slog.NewTextHandler(c.Output(), nil))}
-	service, err := New(c.Context(), c.lab.Client("signon"), config, options)
+	options := Options{Home: c.lab.Home(user), Patience: time.Minute, Log: slog.New(slog.NewTextHandler(c.Output(), nil))}
+	service, err := New(c.Context(), c.lab.Client(user), config, options)
 	if err != nil {
 		return err
 	}
