@@ -38,8 +38,23 @@ Its limit is ten people and not a share, since 5% of 4,000 would pass a file tha
 - One service served both people and jobs, and refused a trade while a private directory lay inside the rule's paths. An independent test made one after the trade, and the running token was given its keys,
   since its maker was an administrator. Jobs now have a service of their own, whose user is none, and that check is gone.
 
+## Speed
+
+`bench/signon.sh`: 4,000 people, with three nodes and glewlwyd on the same 32 cores, and curl for a browser. The host took 21 s of CPU away in run 1 and 158 s in run 2, so these are only rough.
+A third run lost 1,247 s, and timed out while it was setting up.
+
+| | run 1 | run 2 |
+| --- | ---: | ---: |
+| `login`, five first devices | 229 to 243 ms | 251 to 274 ms |
+| `login --revoke` | 2.5 s | 2.5 s |
+| `token trade`, five times | 34 to 38 ms | 51 to 97 ms |
+| `user sync`, with nothing to do | 98 ms | 165 ms |
+| `user sync`, 8,000 memberships in 20 groups | 5.1 s | 19 s |
+| `user sync`, five leavers | 13.6 s | 24 s |
+
 ## What stands in the way
 
+- Leavers are revoked one after another, and each waits two seconds for the old keys to lapse. Hundreds at once need a call in `client` that revokes many users in one step.
 - Only glewlwyd has been tried. The examples for GitHub Actions, GitLab and Kubernetes have never run there.
 - Another account on the person's machine can listen on the port first, and catch the code of a link that it has sent her.
 - A stranger's request can make the service call its provider once. Nothing limits their rate.
