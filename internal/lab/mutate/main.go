@@ -26,6 +26,7 @@ var mutated = []string{
 	"internal/core/codec", "internal/core/format", "internal/core/merkle", "internal/core/state", "internal/core/proof", "internal/core/verify",
 	"internal/core/delivery",
 	"internal/device/content", "internal/device/secret", "internal/device/plain", "internal/device/fault", "internal/device/tagwalk", "internal/device", "client",
+	"internal/task", "internal/task/purge", "internal/task/resave", "internal/task/restore",
 }
 
 // tested lists the packages whose short tests may catch a mutant.
