@@ -11,7 +11,7 @@ import (
 
 const (
 	// fullness is the share of the cores beyond which no job starts. The rest is for bursts, and for fillers.
-	fullness = 0.85
+	fullness = 0.92
 	// rampTime is how long a new job is taken to need a core, before measurements show its load.
 	rampTime = 500 * time.Millisecond
 )
