@@ -15,7 +15,7 @@ Every time below is from a machine on which other work, at a low priority, took 
 | question | chosen | instead of |
 | --- | --- | --- |
 | What is a job? | One test, if its package is long. Starting its program costs 0.02 CPU seconds, or 0.1 under the race detector. | Three shards of a package. Tests that are not parallel still wait for each other there. |
-| When may one start? | While both the usual loads of the running jobs and the measured load are under 85%. | A fixed number. Jobs need from no core to four. |
+| When may one start? | While both the usual loads of the running jobs and the measured load are under 92%. The runs below had 85%, and the other work filled the rest. | A fixed number. Jobs need from no core to four. |
 | What keeps a test with a lease from being starved? | A session for each job, since Linux shares the cores among sessions first. | Leaving half the machine idle. |
 | Where are the files? | On eight ext4 file systems in memory. | The disk, on which eight tests at once stood still for 30 s. Or tmpfs, which saved no CPU over ext4 in memory (92 s against 91), syncs in no time and reuses no inode number. |
 | When do the lone scenarios run? | Last, side by side: 128 s. | In turn: 321 s. |
@@ -62,5 +62,6 @@ For `format`, that was the whole ledger. This lists such packages:
 ## What stands in the way
 
 - **The fast tier has still not been seen to pass in ten minutes on two cores.** The figures above add up to about 1,500 CPU seconds on cores that were shared, and ten minutes hold 1,200.
-  Its tests have no hot spot left: one takes over 7 s, and it has moved to the slow tier. In `client` a third of the CPU is system calls, mostly creating and syncing files. Nodes with their files in memory would save that.
+  Its tests have no hot spot left: one takes over 7 s, and it has moved to the slow tier. In `client` a third of the CPU is system calls, mostly creating and syncing files. With `TMPDIR=/dev/shm`, half of its tests took 43 CPU seconds instead of 66.
+  Putting only the clusters there lost ("Keep clusters in fake time in memory"): tests rename folders into them from their own, and a crash leaves the memory taken.
 - **CI has about 19,000 CPU seconds of work**, which is ten minutes of 32 cores that are never idle. The lone scenarios add two. The race detector takes a third.

@@ -71,7 +71,7 @@ func start(t testing.TB, nodes int, users []string, founded func(*Cluster)) *Clu
 	if len(users) == 0 {
 		users = []string{"alice", "bob", "carol"}
 	}
-	c := &Cluster{t: t, dir: newFolder(t), admin: users[0], clients: map[string]*client.Client{}}
+	c := &Cluster{t: t, dir: t.TempDir(), admin: users[0], clients: map[string]*client.Client{}}
 	t.Cleanup(c.close)
 	var listeners []net.Listener
 	for range nodes {
