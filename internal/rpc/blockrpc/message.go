@@ -35,6 +35,7 @@ const (
 	KindEndpoint                           // -> format.Hash: of the endpoint of this node's object store
 	KindFetchExcerpt                       // ExcerptRequest -> format.Excerpt. One with no table is like the answer to Fetch
 	KindSameSums                           // Sums -> Presence: in which ranges does this node hold just those blocks, durably?
+	KindOffer                              // Offers -> Presence: which of them should the caller not send for now?
 )
 
 const (
@@ -124,7 +125,7 @@ type Names []Name
 
 func (n *Names) Code(c *codec.Coder) { codec.List(c, (*[]Name)(n), MaxBatch) }
 
-// Presence answers Names or Sums, in order.
+// Presence answers Names, Sums or Offers, in order.
 type Presence struct {
 	Members format.Hash // digest of the list of nodes that the answerer goes by
 	Held    []bool
@@ -153,6 +154,22 @@ func (s *Sum) Code(c *codec.Coder) {
 type Sums []Sum
 
 func (s *Sums) Code(c *codec.Coder) { codec.List(c, (*[]Sum)(s), MaxBatch) }
+
+// An Offer is of a block that repair would send.
+type Offer struct {
+	Hash format.Hash
+	Size uint32
+}
+
+func (o *Offer) Code(c *codec.Coder) {
+	o.Hash.Code(c)
+	codec.Uint(c, &o.Size)
+}
+
+// Offers is a batch of offers.
+type Offers []Offer
+
+func (o *Offers) Code(c *codec.Coder) { codec.List(c, (*[]Offer)(o), MaxBatch) }
 
 // Sizes answers Names, in order, with 0 for a block that the node lacks.
 type Sizes []uint32

@@ -11,9 +11,9 @@ import (
 
 const (
 	// Flat out, a transfer would fill the queues of the nodes' disks and cores, and every small operation would wait
-	// in them. So it starts at sharedRate bytes a second, and speeds up for as long as those stay calm. It falls
+	// in them. So it starts at SharedRate bytes a second, and speeds up for as long as those stay calm. It falls
 	// back to that rate while they are strained, and as far as leastRate while they are overloaded.
-	sharedRate, leastRate = 350e6, 50e6
+	SharedRate, leastRate = 350e6, 50e6
 	speedUp, slowDown     = 1.15, 0.7
 	// burst is how far ahead of that rate it may be.
 	burst = 12 * time.Millisecond
@@ -27,7 +27,8 @@ const (
 // A Pacer makes large transfers in one direction leave room for others. A client
 // that stays under the rate neither waits nor asks anything.
 type Pacer struct {
-	client *Client
+	base     float64 // the rate that it starts at
+	pressure func() Pressure
 
 	mu     sync.Mutex
 	rate   float64
@@ -37,8 +38,13 @@ type Pacer struct {
 	idle   chan struct{} // closed by the next yes
 }
 
+// NewPacer returns a pacer that has base in place of SharedRate.
+func NewPacer(base float64, pressure func() Pressure) *Pacer {
+	return &Pacer{base: base, pressure: pressure, idle: make(chan struct{})}
+}
+
 // NewPacer returns a pacer that asks c's nodes.
-func (c *Client) NewPacer() *Pacer { return &Pacer{client: c, idle: make(chan struct{})} }
+func (c *Client) NewPacer() *Pacer { return NewPacer(SharedRate, c.askPressure) }
 
 // Wait returns when about size bytes may be moved, or ctx has ended.
 func (p *Pacer) Wait(ctx context.Context, size int) {
@@ -64,11 +70,11 @@ func (p *Pacer) reserve(size int) (delay time.Duration, idle <-chan struct{}) {
 	now := time.Now()
 	ahead := max(p.paidTo.Sub(now), 0)
 	if p.rate == 0 || ahead == 0 && now.Sub(p.asked) > believeFor {
-		p.rate = sharedRate
+		p.rate = p.base
 	}
-	if (ahead > burst || p.rate != sharedRate) && now.Sub(p.asked) > askEvery {
+	if (ahead > burst || p.rate != p.base) && now.Sub(p.asked) > askEvery {
 		p.asked = now
-		go p.ask()
+		go func() { p.heed(p.pressure(), time.Now()) }()
 	}
 	if ahead > burst && now.Sub(p.idleAt) < believeFor {
 		return 0, nil
@@ -77,18 +83,13 @@ func (p *Pacer) reserve(size int) (delay time.Duration, idle <-chan struct{}) {
 	return ahead - burst, p.idle
 }
 
-// ask takes a node's word. A false one costs only speed.
-func (p *Pacer) ask() {
-	nodes := p.client.order(format.Hash{byte(rand.Int())})
-	if len(nodes) == 0 {
-		return
+// askPressure takes a node's word. A false one costs only speed.
+func (c *Client) askPressure() (pressure Pressure) {
+	nodes := c.order(format.Hash{byte(rand.Int())})
+	if len(nodes) == 0 || c.pool.Call(context.Background(), nodes[0], KindBackpressure, 0, nil, &pressure) != nil {
+		return Strained
 	}
-	var pressure Pressure
-	if p.client.pool.Call(context.Background(), nodes[0], KindBackpressure, 0, nil, &pressure) != nil {
-		p.heed(Strained, time.Now())
-		return
-	}
-	p.heed(pressure, time.Now())
+	return pressure
 }
 
 func (p *Pacer) heed(pressure Pressure, now time.Time) {
@@ -101,7 +102,7 @@ func (p *Pacer) heed(pressure Pressure, now time.Time) {
 		p.idle = make(chan struct{})
 		p.idleAt = now
 		p.paidTo = now
-		p.rate = sharedRate
+		p.rate = p.base
 	case Calm:
 		if p.paidTo.After(now) { // a rate that holds nothing back has not been tried
 			p.rate *= speedUp
@@ -109,6 +110,6 @@ func (p *Pacer) heed(pressure Pressure, now time.Time) {
 	case Overloaded:
 		p.rate = max(p.rate*slowDown, leastRate)
 	default:
-		p.rate = min(max(p.rate*slowDown, sharedRate), p.rate*speedUp)
+		p.rate = min(max(p.rate*slowDown, p.base), p.rate*speedUp)
 	}
 }

@@ -24,7 +24,7 @@ func says(idle *atomic.Bool) wire.Handler {
 func took(ctx context.Context, p *Pacer, length time.Duration) time.Duration {
 	const size = 1 << 20
 	began := time.Now()
-	for range int(length.Seconds() * sharedRate / size) {
+	for range int(length.Seconds() * SharedRate / size) {
 		p.Wait(ctx, size)
 	}
 	return time.Since(began)
@@ -67,14 +67,14 @@ func TestSmallBlocksNeverWait(t *testing.T) {
 
 func TestTheRateFollowsHowSmallOperationsFare(t *testing.T) {
 	now := time.Now()
-	p := &Pacer{rate: sharedRate}
+	p := &Pacer{base: SharedRate, rate: SharedRate}
 	after := func(pressure Pressure) float64 {
 		for range 30 {
 			p.heed(pressure, now)
 		}
 		return p.rate
 	}
-	if rate := after(Calm); rate != sharedRate {
+	if rate := after(Calm); rate != SharedRate {
 		t.Errorf("a rate that was not used rose to %g", rate)
 	}
 	p.paidTo = now.Add(time.Second)
@@ -84,7 +84,7 @@ func TestTheRateFollowsHowSmallOperationsFare(t *testing.T) {
 	for _, step := range []struct {
 		pressure Pressure
 		want     float64
-	}{{Strained, sharedRate}, {Overloaded, leastRate}, {Strained, sharedRate}} {
+	}{{Strained, SharedRate}, {Overloaded, leastRate}, {Strained, SharedRate}} {
 		if rate := after(step.pressure); rate != step.want {
 			t.Errorf("under pressure %d it is %g, not %g", step.pressure, rate, step.want)
 		}

@@ -270,10 +270,19 @@ func (d *dial) spent() bool {
 
 // CallPresence makes a call that Holdings answer.
 func (p *Pool) CallPresence(n *format.Node, kind wire.Kind, names Names) (Presence, error) {
+	return p.callAbout(n, kind, &names, len(names))
+}
+
+// CallOffer makes a call of KindOffer.
+func (p *Pool) CallOffer(n *format.Node, offers Offers) (Presence, error) {
+	return p.callAbout(n, KindOffer, &offers, len(offers))
+}
+
+func (p *Pool) callAbout(n *format.Node, kind wire.Kind, questions codec.Value, count int) (Presence, error) {
 	var h Presence
-	err := p.Call(context.Background(), n, kind, len(names)*len(format.Hash{}), &names, &h)
-	if err == nil && len(h.Held) != len(names) {
-		err = fmt.Errorf("node %d: %w: %d answers to %d questions", n.ID, codec.ErrMalformed, len(h.Held), len(names))
+	err := p.Call(context.Background(), n, kind, count*len(format.Hash{}), questions, &h)
+	if err == nil && len(h.Held) != count {
+		err = fmt.Errorf("node %d: %w: %d answers to %d questions", n.ID, codec.ErrMalformed, len(h.Held), count)
 	}
 	return h, err
 }

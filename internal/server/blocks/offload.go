@@ -101,10 +101,10 @@ func (s *Store) makeUpForTheDead() {
 		if s.pace(s.ctx, len(batch)*lookCost) != nil {
 			return
 		}
-		s.repairBlocks(v, batch, refillRequests{})
+		s.repairBlocks(v, batch, func(format.NodeID) {})
 		batch = batch[:0]
 	}
-	s.repairBlocks(v, batch, refillRequests{})
+	s.repairBlocks(v, batch, func(format.NodeID) {})
 }
 
 // dispatchAll returns when the oldest of the blocks that it had to leave arrived.

@@ -2,23 +2,27 @@ package blocks
 
 import (
 	"context"
-	"errors"
-	"slices"
+	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
-// All work in the background draws on one budget, so that users keep the rest.
+// All work in the background draws on one budget, so that users keep the rest. Repair starts at that rate too, and speeds up while they are calm.
 const (
 	backgroundBytesPerSecond = 64 << 20
 	lookCost                 = 1 << 10 // for asking about a block, which makes 65,000 a second
 	listCost                 = 16      // for passing over one that needs no question
 	readCost                 = 4 << 10 // for reading one, on top of its size
-	repairBatch              = 1024
+	// A batch of repair ends at either limit.
+	repairBatch, repairBatchBytes = 1024, 32 << 20
+	// pendingPerWorker leaves most of pendingBytes to uploads, since a worker has one call under way.
+	pendingPerWorker = 16 << 20
 )
 
 func (s *Store) pace(ctx context.Context, bytes int) error { return s.budget.WaitN(ctx, bytes) }
@@ -100,43 +104,27 @@ func (s *Store) repair() bool {
 		s.compare(v, requests, found)
 	}
 
-	unsettled, dropped := 0, s.counts.handedOffBytes.Load()
-	listed := 0
-	needsQuestion := func(h format.Hash) bool {
-		if listed++; listed%repairBatch == 0 {
-			s.pace(s.ctx, repairBatch*listCost)
-		}
-		f := found[pack.RangeOf(h)]
-		if f == agreedExcept && s.disk.Has(h) {
-			unsettled++
-		}
-		return f == unknown
-	}
-	cutShort := false
-	skipped := s.disk.Skipped()
-	batch := make([]pack.Info, 0, repairBatch)
-	for info := range s.disk.Some(needsQuestion) {
-		if batch = append(batch, info); len(batch) < repairBatch {
-			continue
-		}
+	dropped, skipped := s.counts.handedOffBytes.Load(), s.disk.Skipped()
+	r := newRound(s, v, requests)
+	defer r.wait()
+	for batch := range r.batches(found, isReview) {
 		givesWay := isReview && s.refills.count.Load() != requestsSeen
-		if givesWay || s.pace(s.ctx, len(batch)*lookCost) != nil || s.members.Load() != v {
+		if givesWay || s.paceQuestions(len(batch), isReview) != nil || s.members.Load() != v {
 			return false
 		}
-		unsettled += s.repairBlocks(v, batch, requests)
-		batch = batch[:0]
 		// When the placement changes, the others may be sending as much as this node hands over.
-		if s.counts.handedOffBytes.Load()-dropped > s.uncompactedLimit() {
-			cutShort = true
-			break
+		limit := s.uncompactedLimit()
+		if r.begin(batch); r.bytesBegun > limit {
+			r.wait()
+		}
+		if s.counts.handedOffBytes.Load()-dropped > limit {
+			r.wait()
+			s.compactHandedOff()
+			s.endRest()
+			return false
 		}
 	}
-	if cutShort {
-		s.compactHandedOff()
-		s.endRest()
-		return false
-	}
-	unsettled += s.repairBlocks(v, batch, requests)
+	unsettled := r.wait()
 	if s.disk.Skipped() == skipped {
 		s.refills.fulfil(requests)
 	} else {
@@ -168,202 +156,87 @@ func (s *Store) compactHandedOff() {
 	}
 }
 
-// repairBlock is a local block under repair.
-type repairBlock struct {
-	pack.Info
-	surplus bool
-	waiting int  // other owners, and their stand-ins, that are not yet known to hold it
-	noRoom  int  // how many of those are full, and have been given a stand-in
-	doubted bool // an owner goes by another list of nodes, and might hand it back
-	claimed bool // by the owner that is being supplied
-	sent    bool // to some owner in this round, which therefore has a good copy
-
-	untried   []*format.Node // the nodes that may take it and have not been asked, best first
-	homes     []*format.Node // have been asked, and have not refused it
-	vacancies int            // how many of those to ask next: the owners, and then one for each node that refuses it
-}
-
-// ageRounding is more than a block's age loses on its way to another node. Asking for a block counts
-// as a use of that age, so each round of repair would otherwise make it newer, and keep it from a sweep.
-const ageRounding blockrpc.Age = 3
-
-// lastUse is the time of use to pass on. A node that is about to drop its copy
-// must allow for a use that it alone heard of, and forgot in a restart.
-func (s *Store) lastUse(b *repairBlock) time.Time {
-	if b.surplus {
-		return s.idleSince(b)
+// paceQuestions holds a review to the budget. Any other round mends something, and takes what clients leave.
+func (s *Store) paceQuestions(blocks int, isReview bool) error {
+	if isReview {
+		return s.pace(s.ctx, blocks*lookCost)
 	}
-	return b.Used
+	s.sending.Wait(s.ctx, blocks*lookCost)
+	return s.ctx.Err()
 }
 
-// idleSince is a time since which the block has certainly not been used here.
-func (s *Store) idleSince(b *repairBlock) time.Time {
-	if opened := s.disk.Opened(); b.Used.Before(opened) {
-		return opened
-	}
-	return b.Used
+// A round repairs several batches at once, so that reading, sending and the receivers' syncs overlap.
+type round struct {
+	store      *Store
+	members    *membership
+	workers    errgroup.Group
+	unsettled  atomic.Int64
+	bytesBegun int64 // since the last wait
+
+	mu       sync.Mutex
+	requests refillRequests // less those of the nodes that may still lack a block
 }
 
-// repairBlocks repairs some blocks, and returns how many it could not. It strikes out
-// the requests of the nodes that may still lack any.
-func (s *Store) repairBlocks(v *membership, batch []pack.Info, requests refillRequests) (unsettled int) {
-	passedOver := func(n *format.Node) bool {
-		dead := s.dead(n)
-		if dead {
-			delete(requests, n.ID)
+func newRound(s *Store, v *membership, requests refillRequests) *round {
+	r := &round{store: s, members: v, requests: requests}
+	r.workers.SetLimit(max(1, int(pendingBytes/pendingPerWorker)))
+	return r
+}
+
+// batches yields the blocks that need questions.
+func (r *round) batches(found findings, isReview bool) iter.Seq[[]pack.Info] {
+	s, listed := r.store, 0
+	needsQuestion := func(h format.Hash) bool {
+		if listed++; listed%repairBatch == 0 {
+			s.pace(s.ctx, repairBatch*listCost)
 		}
-		return dead
+		f := found[pack.RangeOf(h)]
+		if f == agreedExcept && s.disk.Has(h) {
+			r.unsettled.Add(1)
+		}
+		return f == unknown
 	}
-	s.counts.asked.Add(int64(len(batch)))
-	inDoubt := s.MembersInDoubt != nil && s.MembersInDoubt()
-	stocks := make([]repairBlock, len(batch))
-	for i, info := range batch {
-		// Whomever each node takes for dead, those that Owners picks from all the holders defer to nobody.
-		homes := slices.DeleteFunc(v.ranked(info.Hash), passedOver)
-		owners := blockrpc.Owners(homes)
-		stocks[i] = repairBlock{Info: info, surplus: !slices.ContainsFunc(owners, s.isSelf), untried: homes, vacancies: len(owners)}
-		stocks[i].doubted = inDoubt || len(owners) < min(blockrpc.Replicas, v.active)
-	}
-	for shares := s.nextShares(stocks); len(shares) > 0; shares = s.nextShares(stocks) {
-		for n, share := range shares {
-			if s.pool.Down(n) || !s.supply(v, n, share) {
-				delete(requests, n.ID)
+	return func(yield func([]pack.Info) bool) {
+		var batch []pack.Info
+		bytes := 0
+		for info := range s.disk.Some(needsQuestion) {
+			batch, bytes = append(batch, info), bytes+info.Size
+			if len(batch) < repairBatch && (isReview || bytes < repairBatchBytes) {
+				continue
 			}
-		}
-	}
-	for _, b := range stocks {
-		// A node that drains cannot wait for a full owner, if that has a stand-in.
-		isElsewhere := b.waiting == 0 || v.leaving && b.waiting == b.noRoom && b.vacancies == 0
-		switch {
-		case b.waiting == 0 && !b.surplus:
-		// A use since the listing has yet to be passed on, so Drop refuses.
-		case isElsewhere && !b.doubted && s.members.Load() == v && s.disk.Drop(b.Hash, b.Used):
-			s.counts.handedOff.Add(1)
-			s.counts.handedOffBytes.Add(int64(b.Size))
-		default:
-			unsettled++
-		}
-	}
-	return unsettled
-}
-
-// nextShares fills each block's vacancies, and returns what the other nodes are to hold for that.
-func (s *Store) nextShares(stocks []repairBlock) map[*format.Node][]*repairBlock {
-	shares := map[*format.Node][]*repairBlock{}
-	for i := range stocks {
-		b := &stocks[i]
-		for ; b.vacancies > 0 && len(b.untried) > 0; b.vacancies-- {
-			next := blockrpc.NextHome(b.untried, b.homes)
-			n := b.untried[next]
-			if !s.isSelf(n) {
-				shares[n] = append(shares[n], b)
-				b.waiting++
+			if !yield(batch) {
+				return
 			}
-			b.untried = slices.Delete(b.untried, next, next+1)
-			b.homes = append(b.homes, n)
+			batch, bytes = nil, 0
 		}
-	}
-	return shares
-}
-
-// supply makes sure that one node holds its share, and reports whether it does.
-func (s *Store) supply(v *membership, n *format.Node, share []*repairBlock) bool {
-	names := make(blockrpc.Names, len(share))
-	for i, b := range share {
-		names[i] = blockrpc.Name{Hash: b.Hash, Age: blockrpc.AgeOf(s.lastUse(b))}
-		if !b.surplus { // this node keeps its own record of that use
-			names[i].Age += ageRounding
-		}
-	}
-	answer, err := s.haveAt(n, names)
-	if err != nil {
-		return false
-	}
-	var lacking []*repairBlock
-	for i, b := range share {
-		b.doubted = b.doubted || answer.Members != v.digest
-		b.claimed = answer.Held[i]
-		// An owner answers from its index. If it is sent the block anyway, it reads its own copy and
-		// replaces a bad one. Before a drop one owner must, and all if fewer copies than usual are left.
-		lastChance := (b.waiting == 1 || v.leaving && b.waiting-b.noRoom == 1) && !b.sent
-		mustRead := b.surplus && !b.doubted && (lastChance || v.active < blockrpc.Replicas)
-		if b.claimed && !mustRead {
-			b.waiting--
-		} else {
-			lacking = append(lacking, b)
-		}
-	}
-	whole := true
-	unsent := s.wanted(n, lacking)
-	for batch := range blockrpc.Batches(unsent, func(b *repairBlock) int { return b.Size }) {
-		sent, err := s.copyTo(n, batch)
-		if err != nil {
-			noteRefused(n, unsent, err)
-			return false
-		}
-		unsent = unsent[len(batch):]
-		whole = whole && sent == len(batch)
-	}
-	return whole
-}
-
-// noteRefused has the next node stand in for one that lacks blocks and cannot take them, as when it is full.
-func noteRefused(n *format.Node, unsent []*repairBlock, why error) {
-	for _, b := range unsent {
-		if b.claimed {
-			continue
-		}
-		b.vacancies++
-		b.homes = without(b.homes, n)
-		if errors.Is(why, blockrpc.ErrFull) {
-			b.noRoom++
+		if len(batch) > 0 {
+			yield(batch)
 		}
 	}
 }
 
-// wanted leaves out what a node lacks because its sweep came before this one's.
-func (s *Store) wanted(n *format.Node, lacking []*repairBlock) (wanted []*repairBlock) {
-	if len(lacking) == 0 {
+// begin returns once a worker has taken the batch.
+func (r *round) begin(batch []pack.Info) {
+	for _, info := range batch {
+		r.bytesBegun += int64(info.Size)
+	}
+	r.workers.Go(func() error {
+		r.unsettled.Add(int64(r.store.repairBlocks(r.members, batch, r.strikeOut)))
 		return nil
-	}
-	names := make(blockrpc.Names, len(lacking))
-	for i, b := range lacking {
-		names[i] = blockrpc.Name{Hash: b.Hash, Age: blockrpc.AgeOf(s.idleSince(b))}
-	}
-	garbage, err := s.pool.CallPresence(n, blockrpc.KindFreed, names)
-	for i, b := range lacking {
-		if err == nil && garbage.Held[i] {
-			b.waiting--
-		} else {
-			wanted = append(wanted, b)
-		}
-	}
-	return wanted
+	})
 }
 
-// copyTo returns how many of the blocks it could read, and so has sent.
-func (s *Store) copyTo(n *format.Node, batch []*repairBlock) (int, error) {
-	var blocks []pack.Block
-	var sent []*repairBlock
-	for _, b := range batch {
-		if err := s.pace(s.ctx, b.Size+readCost); err != nil {
-			return 0, err
-		}
-		if data, err := s.read(b.Hash, nil); err == nil {
-			blocks, sent = append(blocks, pack.Block{Hash: b.Hash, Data: data, Used: s.lastUse(b)}), append(sent, b)
-		} else if b.claimed { // this copy is no better than that
-			b.waiting--
-		}
-	}
-	if err := s.holdAt(n, blocks); err != nil {
-		return 0, err
-	}
-	for _, b := range sent {
-		b.waiting--
-		b.sent = true
-	}
-	s.counts.copied.Add(int64(len(sent)))
-	return len(sent), nil
+func (r *round) strikeOut(id format.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.requests, id)
+}
+
+// wait returns how many blocks could not be repaired.
+func (r *round) wait() int {
+	r.workers.Wait()
+	r.bytesBegun = 0
+	return int(r.unsettled.Load())
 }
 
 // scrubLoop reads every block, soon after a start and then daily, since read

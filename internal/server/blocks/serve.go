@@ -57,7 +57,7 @@ var (
 // when a block was used.
 var nodesOnly = []wire.Kind{
 	blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore, blockrpc.KindSeesProbe,
-	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes, blockrpc.KindEndpoint, blockrpc.KindSameSums,
+	blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindSizes, blockrpc.KindEndpoint, blockrpc.KindSameSums, blockrpc.KindOffer,
 }
 
 func (s *Store) fromNode(conn *wire.Conn) bool {
@@ -156,6 +156,12 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 			return nil, err
 		}
 		return s.sameSums(sums), nil
+	case blockrpc.KindOffer:
+		var offers blockrpc.Offers
+		if err := codec.Decode(request, &offers); err != nil {
+			return nil, err
+		}
+		return s.answerOffer(offers), nil
 	case blockrpc.KindStore:
 		return new(s.storeName()), nil
 	case blockrpc.KindEndpoint:
@@ -163,9 +169,6 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 	case blockrpc.KindSeesProbe:
 		return s.seesProbe(request)
 	case blockrpc.KindBackpressure:
-		if s.Pressure == nil {
-			return new(blockrpc.Strained), nil
-		}
 		return new(s.Pressure()), nil
 	case blockrpc.KindFetch, blockrpc.KindFetchCaughtUp:
 		var h format.Hash
@@ -299,6 +302,7 @@ func (s *Store) heardOtherZonesSince(t time.Time) bool {
 
 // hold puts blocks on this node's disk.
 func (s *Store) hold(blocks []pack.Block) error {
+	defer s.expected.end(blocks)
 	v := s.members.Load()
 	if v.leaving {
 		return errLeaving

@@ -114,6 +114,8 @@ type Store struct {
 	timing       timing
 	watcher      watcher
 	budget       *rate.Limiter
+	sending      *blockrpc.Pacer // of repair
+	expected     *expected
 	repairWanted chan struct{}
 	restEnded    chan struct{}
 	refilling    refilling
@@ -148,6 +150,9 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
+	if c.Pressure == nil {
+		c.Pressure = func() blockrpc.Pressure { return blockrpc.Strained }
+	}
 	disk, err := disks.Open(disks.Config{FS: fs, Home: c.Dir, Folders: c.Disks, Owner: c.Key, Logger: c.Logger})
 	if err != nil {
 		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
@@ -159,6 +164,8 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		fromNodes:    wire.NewMemoryBudget(copyBytes).WithSmall(smallCall, smallCallBytes),
 		watcher:      watcher{peers: map[format.NodeID]*health{}},
 		budget:       rate.NewLimiter(backgroundBytesPerSecond, 4*(format.MaxBlock+readCost)),
+		sending:      blockrpc.NewPacer(backgroundBytesPerSecond, c.Pressure),
+		expected:     newExpected(c.Pressure),
 		unwritten:    unwritten{blocks: map[format.Hash]pack.Block{}},
 		repairWanted: make(chan struct{}, 1),
 		restEnded:    make(chan struct{}, 1),
