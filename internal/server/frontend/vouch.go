@@ -233,5 +233,6 @@ func (p *panel) setVouched(vouches []format.Vouch) bool {
 	}
 	p.vouched = vouched
 	p.vouchedSize.Store(vouched.Size)
+	p.history.Witnesses.SetVouched(vouched.Size)
 	return true
 }

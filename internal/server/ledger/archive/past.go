@@ -144,7 +144,7 @@ func (past *Past) sharedEpoch(number uint64) (*epoch.Epoch, error) {
 func (past *Past) Age() {
 	past.views.Age()
 	past.replays.age()
-	past.history.Witnesses.Age()
+	past.history.Witnesses.Age(past.history.Horizon())
 	past.epochs.age()
 	past.shared.pages.age()
 }

@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/proof"
@@ -87,12 +90,19 @@ func (past *Past) replay(number uint64, view func(size uint64) (*epoch.View, err
 	if err != nil {
 		return nil, err
 	}
+	// The next state cannot come from the walk that records the witness, whose nodes are only borrowed.
+	var replay *proof.Epoch
+	var recording errgroup.Group
+	recording.Go(func() (err error) {
+		replay, err = past.history.ReplayOf(before, e)
+		return err
+	})
 	after, err := past.step(before, e)
-	if err != nil {
+	if err := cmp.Or(err, recording.Wait()); err != nil {
 		return nil, err
 	}
 	if before.Version == nil {
 		past.views.Keep(after, before)
 	}
-	return past.history.ReplayOf(before, e)
+	return replay, nil
 }

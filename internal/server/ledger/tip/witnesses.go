@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/proof"
@@ -28,6 +29,8 @@ const (
 
 // A WitnessCache holds the witnesses of recent epochs. It is safe for concurrent use.
 type WitnessCache struct {
+	vouched atomic.Uint64
+
 	mu      sync.Mutex
 	kept    []keptWitness // the oldest first
 	bytes   int
@@ -82,11 +85,15 @@ func (c *WitnessCache) find(epoch uint64) (int, bool) {
 	return slices.BinarySearchFunc(c.kept, epoch, func(k keptWitness, epoch uint64) int { return cmp.Compare(k.epoch, epoch) })
 }
 
-// Age drops the witnesses that have outlived witnessLife.
-func (c *WitnessCache) Age() {
+// SetVouched gives the size that enough users have vouched for. The next user to come must replay all that follows.
+func (c *WitnessCache) SetVouched(size uint64) { c.vouched.Store(size) }
+
+// Age drops the witnesses that have outlived witnessLife, unless their epochs still await vouches.
+func (c *WitnessCache) Age(horizon uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.kept) > 0 && time.Since(c.kept[0].made) > witnessLife {
+	awaitedFrom := max(c.vouched.Load(), horizon)
+	for len(c.kept) > 0 && c.kept[0].epoch < awaitedFrom && time.Since(c.kept[0].made) > witnessLife {
 		c.dropOldest()
 	}
 }
