@@ -19,19 +19,23 @@ type finding uint8
 
 const (
 	unknown      finding = iota // each block must be asked about
-	agreed                      // this node owns it, and all other owners hold the same blocks
+	agreed                      // it is empty here, or this node owns it and all other owners hold the same blocks
 	agreedExcept                // the same, but for owners that do not answer and are not yet taken for dead
 )
 
 // findings has one for each range.
 type findings []finding
 
-// compare fills in found. It strikes out the requests of the owners that it could not ask.
-func (s *Store) compare(v *membership, requests refillRequests, found findings) {
+// compare looks again at the ranges that are unknown, and reports whether any still is. It strikes out the owners that it could not ask.
+func (s *Store) compare(v *membership, strikeOut func(format.NodeID), found findings) (anyUnknown bool) {
 	questions := map[*format.Node]blockrpc.Sums{}
 	for r := range pack.Range(pack.Ranges) {
+		if found[r] != unknown {
+			continue
+		}
 		sum := s.disk.Sum(r)
 		if sum == 0 {
+			found[r] = agreed
 			continue
 		}
 		owners := v.placement.Copyset(r.Name())
@@ -56,7 +60,7 @@ func (s *Store) compare(v *membership, requests refillRequests, found findings) 
 			mu.Lock()
 			defer mu.Unlock()
 			if isDown {
-				delete(requests, n.ID)
+				strikeOut(n.ID)
 			}
 			for i, sum := range sums {
 				switch f := &found[sum.Range]; {
@@ -70,6 +74,7 @@ func (s *Store) compare(v *membership, requests refillRequests, found findings) 
 		})
 	}
 	asking.Wait()
+	return slices.Contains(found, unknown)
 }
 
 // sameAt asks a node which of the sums it has too. The result is short if it has not answered for all.

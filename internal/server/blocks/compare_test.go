@@ -1,6 +1,8 @@
 package blocks
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -80,4 +82,57 @@ func TestARangeHasOneCopyset(t *testing.T) {
 			t.Fatalf("%v has other owners than its range, %d", h, r)
 		}
 	}
+}
+
+// putEverywhere gives some nodes the same new blocks, in a pack of their own.
+func (c *cluster) putEverywhere(count int, nodes ...*testNode) []format.Hash {
+	blocks, names := someBlocks(count, 8)
+	named := make([]pack.Block, count)
+	for i := range named {
+		named[i] = pack.Block{Hash: names[i], Data: blocks[i], Used: time.Now()}
+	}
+	for _, n := range nodes {
+		c.must(n.disk.Put(named))
+	}
+	return names
+}
+
+func TestARoundEndsOnceTheNewestPacksHaveMendedAll(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		n, others := c.nodes[0], c.nodes[1:]
+		c.putEverywhere(3<<16, c.nodes...) // three whole packs
+		c.stop(n)
+		missed := c.putEverywhere(firstLook, others...)
+		asked := c.askedDuring(n, func() {
+			c.start(n)
+			c.refilled(n)
+		})
+		// The ranges of the missed blocks hold half as many old ones.
+		if !c.placed(missed) || asked > int64(len(others)*len(missed)) {
+			t.Errorf("%d questions were asked for %d blocks", asked, len(missed))
+		}
+	})
+}
+
+func TestASweepKeepsNoNodeFromItsRefill(t *testing.T) {
+	c := newCluster(t, 2)
+	n, sweeper := c.nodes[0], c.nodes[1]
+	c.putEverywhere(2*repairBatch, c.nodes...)
+	sweeper.budget.SetLimit(1 << 10) // so that the sweep lasts minutes
+	sweeper.budget.SetBurst(repairBatch * lookCost / 4)
+	ctx, cancel := context.WithCancel(t.Context())
+	var sweep sync.WaitGroup
+	defer sweep.Wait()
+	defer cancel()
+	begun := make(chan struct{})
+	begin := sync.OnceFunc(func() { close(begun) })
+	sweep.Go(func() {
+		if sweeper.Sweep(ctx, func(format.Hash) bool { begin(); return true }, time.Now().Add(time.Hour)); ctx.Err() == nil {
+			t.Error("the sweep has ended by itself")
+		}
+	})
+	<-begun
+	n.Refill()
+	c.refilled(n)
 }

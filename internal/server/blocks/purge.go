@@ -35,12 +35,12 @@ func (s *Store) Erase(ctx context.Context, some []format.Hash) error {
 		s.cache.Invalidate(h)
 	}
 	err := s.Sync() // so that none waits in memory for the disk
-	s.walking.Lock()
+	endFreeing := s.beginFreeing()
 	err = errors.Join(err, s.disk.Erase(ctx, s.IsPurged, s.pace))
 	if s.remote != nil {
 		err = errors.Join(err, s.remote.cache.Erase(ctx, s.IsPurged, s.pace), s.remote.trash.Erase(ctx, s.IsPurged, s.pace))
 	}
-	s.walking.Unlock()
+	endFreeing()
 	if s.remote == nil {
 		return err
 	}

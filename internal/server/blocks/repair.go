@@ -21,6 +21,8 @@ const (
 	readCost                 = 4 << 10 // for reading one, on top of its size
 	// A batch of repair ends at either limit.
 	repairBatch, repairBatchBytes = 1024, 32 << 20
+	// firstLook is how many blocks a round lists before it compares the sums again.
+	firstLook = 16 << 10
 	// pendingPerWorker leaves most of pendingBytes to uploads, since a worker has one call under way.
 	pendingPerWorker = 16 << 20
 )
@@ -99,15 +101,11 @@ func (s *Store) repair() bool {
 	isReview := s.review.isDue.Load() && requestsSeen == s.review.requestsSeen
 	s.review.requestsSeen = requestsSeen
 	requests := s.refills.open(v)
-	found := make(findings, pack.Ranges)
-	if !isReview {
-		s.compare(v, requests, found)
-	}
 
 	dropped, skipped := s.counts.handedOffBytes.Load(), s.disk.Skipped()
 	r := newRound(s, v, requests)
 	defer r.wait()
-	for batch := range r.batches(found, isReview) {
+	for batch := range r.batches(isReview) {
 		givesWay := isReview && s.refills.count.Load() != requestsSeen
 		if givesWay || s.paceQuestions(len(batch), isReview) != nil || s.members.Load() != v {
 			return false
@@ -119,12 +117,13 @@ func (s *Store) repair() bool {
 		}
 		if s.counts.handedOffBytes.Load()-dropped > limit {
 			r.wait()
-			s.compactHandedOff()
-			s.endRest()
+			if s.compactHandedOff(); !s.owesCompaction.Load() {
+				s.endRest()
+			}
 			return false
 		}
 	}
-	unsettled := r.wait()
+	unsettled := r.wait() + r.awaitingOwners()
 	if s.disk.Skipped() == skipped {
 		s.refills.fulfil(requests)
 	} else {
@@ -141,7 +140,7 @@ func (s *Store) repair() bool {
 	} else if s.review.isDue.Load() {
 		s.wantRepair()
 	}
-	if s.counts.handedOffBytes.Load() != dropped {
+	if s.counts.handedOffBytes.Load() != dropped || s.owesCompaction.Load() {
 		s.compactHandedOff()
 	}
 	return unsettled == 0
@@ -150,7 +149,37 @@ func (s *Store) repair() bool {
 // uncompactedLimit is how many bytes a round may hand over before it frees their space, and begins again.
 func (s *Store) uncompactedLimit() int64 { return int64(s.space().free / 4) }
 
+// compactHandedOff leaves that to a later round if a sweep has given way to this one.
 func (s *Store) compactHandedOff() {
+	s.owesCompaction.Store(true)
+	if s.freeing.TryLock() {
+		defer s.freeing.Unlock()
+		s.compact()
+	}
+}
+
+// beginFreeing takes both locks, and returns what gives them back.
+func (s *Store) beginFreeing() (end func()) {
+	s.freeing.Lock()
+	s.walking.Lock()
+	return func() {
+		s.freeing.Unlock()
+		s.walking.Unlock()
+		if s.owesCompaction.Load() {
+			s.wantRepair()
+		}
+	}
+}
+
+// giveWay is pace between beginFreeing and its end. It lets repair in, which a restarted node may be waiting for.
+func (s *Store) giveWay(ctx context.Context, bytes int) error {
+	s.walking.Unlock()
+	defer s.walking.Lock()
+	return s.pace(ctx, bytes)
+}
+
+func (s *Store) compact() {
+	s.owesCompaction.Store(false)
 	if err := s.disk.Compact(s.ctx, s.pace); err != nil && s.ctx.Err() == nil {
 		s.Logger.Warn("could not free the space of blocks that were handed over", "error", err)
 	}
@@ -169,6 +198,7 @@ func (s *Store) paceQuestions(blocks int, isReview bool) error {
 type round struct {
 	store      *Store
 	members    *membership
+	found      findings
 	workers    errgroup.Group
 	unsettled  atomic.Int64
 	bytesBegun int64 // since the last wait
@@ -178,41 +208,58 @@ type round struct {
 }
 
 func newRound(s *Store, v *membership, requests refillRequests) *round {
-	r := &round{store: s, members: v, requests: requests}
+	r := &round{store: s, members: v, found: make(findings, pack.Ranges), requests: requests}
 	r.workers.SetLimit(max(1, int(pendingBytes/pendingPerWorker)))
 	return r
 }
 
-// batches yields the blocks that need questions.
-func (r *round) batches(found findings, isReview bool) iter.Seq[[]pack.Info] {
-	s, listed := r.store, 0
+// batches yields the blocks that need questions. What is amiss is mostly new, so it compares
+// the sums again each time that it has listed four times as many, and stops once they all agree.
+func (r *round) batches(isReview bool) iter.Seq[[]pack.Info] {
+	s, listed, compareAt := r.store, 0, 0
 	needsQuestion := func(h format.Hash) bool {
 		if listed++; listed%repairBatch == 0 {
 			s.pace(s.ctx, repairBatch*listCost)
 		}
-		f := found[pack.RangeOf(h)]
-		if f == agreedExcept && s.disk.Has(h) {
-			r.unsettled.Add(1)
-		}
-		return f == unknown
+		return r.found[pack.RangeOf(h)] == unknown
 	}
 	return func(yield func([]pack.Info) bool) {
 		var batch []pack.Info
 		bytes := 0
-		for info := range s.disk.Some(needsQuestion) {
-			batch, bytes = append(batch, info), bytes+info.Size
-			if len(batch) < repairBatch && (isReview || bytes < repairBatchBytes) {
-				continue
-			}
-			if !yield(batch) {
-				return
-			}
+		flush := func() bool {
+			full := batch
 			batch, bytes = nil, 0
+			return len(full) == 0 || yield(full)
 		}
-		if len(batch) > 0 {
-			yield(batch)
+		for _, list := range s.disk.Lists() {
+			if !isReview && listed >= compareAt {
+				if !flush() {
+					return
+				}
+				if r.wait(); !s.compare(r.members, r.strikeOut, r.found) {
+					return
+				}
+				compareAt = max(4*listed, firstLook)
+			}
+			for info := range list(needsQuestion) {
+				batch, bytes = append(batch, info), bytes+info.Size
+				if isFull := len(batch) == repairBatch || !isReview && bytes >= repairBatchBytes; isFull && !flush() {
+					return
+				}
+			}
+		}
+		flush()
+	}
+}
+
+// awaitingOwners counts the blocks that all owners have but those which do not answer.
+func (r *round) awaitingOwners() (blocks int) {
+	for i, f := range r.found {
+		if f == agreedExcept {
+			blocks += r.store.disk.Sum(pack.Range(i)).Blocks()
 		}
 	}
+	return blocks
 }
 
 // begin returns once a worker has taken the batch.

@@ -112,11 +112,10 @@ func (s *Store) tidyLoop(wanted <-chan struct{}) {
 // tidy takes one step, and reports whether more may be left. A sweep or a repair would miss the blocks that it moves.
 func (s *Store) tidy() bool {
 	const stepBytes = 1 << 30
-	s.walking.Lock()
-	defer s.walking.Unlock()
+	defer s.beginFreeing()()
 	dropped, err := s.disk.Tidy(s.ctx, stepBytes, s.pace)
 	if dropped > 0 {
-		s.compactHandedOff()
+		s.compact()
 	}
 	return err == nil && dropped > 0
 }

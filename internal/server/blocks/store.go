@@ -111,17 +111,19 @@ type Store struct {
 	leftGarbage   atomic.Bool
 	oldestArrival atomic.Int64 // in Unix nanoseconds
 
-	timing       timing
-	watcher      watcher
-	budget       *rate.Limiter
-	sending      *blockrpc.Pacer // of repair
-	expected     *expected
-	repairWanted chan struct{}
-	restEnded    chan struct{}
-	refilling    refilling
-	refills      refills
-	walking      sync.Mutex // keeps compaction from moving blocks past a round of repair
-	counts       counts
+	timing         timing
+	watcher        watcher
+	budget         *rate.Limiter
+	sending        *blockrpc.Pacer // of repair
+	expected       *expected
+	repairWanted   chan struct{}
+	restEnded      chan struct{}
+	refilling      refilling
+	refills        refills
+	walking        sync.Mutex // keeps compaction from moving blocks past a round of repair
+	freeing        sync.Mutex // is held by whatever compacts, and throughout a sweep
+	owesCompaction atomic.Bool
+	counts         counts
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc

@@ -34,8 +34,7 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 	if s.remote != nil {
 		return s.sweepRemote(ctx, live, unusedSince)
 	}
-	s.walking.Lock()
-	defer s.walking.Unlock()
+	defer s.beginFreeing()()
 	found := sweepResult{unusedSince: unusedSince}
 	err := s.eachUnused(ctx, unusedSince, func(h format.Hash) {
 		if !live(h) {
@@ -56,7 +55,7 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 	if err != nil {
 		return err
 	}
-	return diskError(s.disk.Scour(ctx, s.pace))
+	return diskError(s.disk.Scour(ctx, s.giveWay))
 }
 
 // LeftGarbage reports whether the last Sweep has had to leave some in a trash, on its way to the bucket, or on a disk that was out.
@@ -92,7 +91,7 @@ func (s *Store) eachUnused(ctx context.Context, since time.Time, visit func(form
 	seen := 0
 	for info := range s.disk.All() {
 		if seen++; seen%repairBatch == 0 {
-			if err := s.pace(ctx, repairBatch*lookCost/4); err != nil {
+			if err := s.giveWay(ctx, repairBatch*lookCost/4); err != nil {
 				return err
 			}
 		}

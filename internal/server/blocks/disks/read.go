@@ -3,6 +3,7 @@ package disks
 import (
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -84,21 +85,33 @@ func (s *Set) Sum(r pack.Range) (sum pack.Sum) {
 	return sum
 }
 
-// All lists each disk's blocks in turn.
-func (s *Set) All() iter.Seq[pack.Info] { return s.Some(func(format.Hash) bool { return true }) }
+// All lists the blocks, those of newer packs first. It may miss some that Tidy moves meanwhile.
+func (s *Set) All() iter.Seq[pack.Info] { return pack.Chain(s.Lists()) }
 
-// Some is All for the names that are wanted. It also asks about some that are no longer here.
-func (s *Set) Some(isWanted func(format.Hash) bool) iter.Seq[pack.Info] {
-	return func(yield func(pack.Info) bool) {
-		for _, m := range s.working() {
-			for info := range m.Some(isWanted) {
-				if m.isLost() {
-					break
-				}
-				if !yield(info) {
-					return
-				}
-			}
+// Lists is All with a list for each pack. The disks take turns.
+func (s *Set) Lists() (all []pack.List) {
+	type aged struct {
+		pack.List
+		age int
+	}
+	var lists []aged
+	for _, m := range s.working() {
+		for age, list := range m.Lists() {
+			lists = append(lists, aged{m.untilLost(list), age})
 		}
+	}
+	slices.SortStableFunc(lists, func(a, b aged) int { return a.age - b.age })
+	for _, list := range lists {
+		all = append(all, list.List)
+	}
+	return all
+}
+
+func (m *member) untilLost(list pack.List) pack.List {
+	return func(isWanted func(format.Hash) bool) iter.Seq[pack.Info] {
+		if m.isLost() {
+			return func(func(pack.Info) bool) {}
+		}
+		return list(isWanted)
 	}
 }

@@ -23,22 +23,45 @@ type Info struct {
 
 // All lists the blocks, newest pack first. It misses none that is there from
 // start to end, unless Compact runs meanwhile or a pack cannot be read: see Skipped.
-func (s *Store) All() iter.Seq[Info] { return s.Some(func(format.Hash) bool { return true }) }
+func (s *Store) All() iter.Seq[Info] {
+	return func(yield func(Info) bool) { Chain(s.Lists())(yield) }
+}
 
-// Some is All for the names that are wanted. It also asks about some that are no longer here.
-func (s *Store) Some(isWanted func(format.Hash) bool) iter.Seq[Info] {
+// A List gives the blocks of one pack whose names are wanted. It also asks about some that are no longer there.
+type List func(isWanted func(format.Hash) bool) iter.Seq[Info]
+
+// Lists is All with a list for each pack.
+func (s *Store) Lists() (lists []List) {
+	for _, f := range s.allFiles() {
+		lists = append(lists, func(isWanted func(format.Hash) bool) iter.Seq[Info] {
+			return func(yield func(Info) bool) { s.list(f, isWanted, yield) }
+		})
+	}
+	return lists
+}
+
+func (s *Store) list(f *file, isWanted func(format.Hash) bool, yield func(Info) bool) {
+	rows, err := s.rows(f)
+	if err != nil {
+		s.skipped.Add(1)
+	}
+	for _, r := range rows {
+		if !isWanted(r.hash) {
+			continue
+		}
+		e := s.index.get(r.hash)
+		if e.at == (place{f.number, r.offset}) && !yield(Info{r.hash, int(r.size), s.time(e.used)}) {
+			return
+		}
+	}
+}
+
+// Chain gives all blocks of some lists.
+func Chain(lists []List) iter.Seq[Info] {
 	return func(yield func(Info) bool) {
-		for _, f := range s.allFiles() {
-			rows, err := s.rows(f)
-			if err != nil {
-				s.skipped.Add(1)
-			}
-			for _, r := range rows {
-				if !isWanted(r.hash) {
-					continue
-				}
-				e := s.index.get(r.hash)
-				if e.at == (place{f.number, r.offset}) && !yield(Info{r.hash, int(r.size), s.time(e.used)}) {
+		for _, list := range lists {
+			for info := range list(func(format.Hash) bool { return true }) {
+				if !yield(info) {
 					return
 				}
 			}

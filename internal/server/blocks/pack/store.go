@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -115,7 +116,7 @@ func (s *Store) load() error {
 		return err
 	}
 	var loading errgroup.Group
-	loading.SetLimit(4)
+	loading.SetLimit(min(max(runtime.GOMAXPROCS(0), 4), 16))
 	for _, name := range names {
 		var number uint32
 		if _, err := fmt.Sscanf(name, nameFormat, &number); err != nil || number == 0 {

@@ -31,6 +31,9 @@ func (r Range) Name() (h format.Hash) {
 // But they have no key, so somebody who chooses many blocks, and which stores lack them, can make two equal.
 type Sum uint64
 
+// Blocks returns how many the sum is of. It errs low from 256 on.
+func (s Sum) Blocks() int { return max(int(uint8(s)), int(min(s, 1))) }
+
 // sums are kept up as blocks come and go.
 type sums [Ranges]atomic.Uint64
 
