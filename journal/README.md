@@ -122,6 +122,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [deleting-by-version](deleting-by-version.md): why no late delete can remove a live block from S3.
 - [the-parts-of-a-ledger](the-parts-of-a-ledger.md): splitting one type by job.
 - [repair-by-sums](repair-by-sums.md): a round of repair costs what is amiss, and not what is stored.
+- [filling-a-disk](filling-a-disk.md): repair offers blocks first, and the receiver paces all senders.
 - [several-disks](several-disks.md): a pack store and a label for each disk, so that one which fails costs only its own blocks.
 
 ## Speed
