@@ -99,7 +99,7 @@ func (c *cluster) putEverywhere(count int, nodes ...*testNode) []format.Hash {
 
 func TestARoundEndsOnceTheNewestPacksHaveMendedAll(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
+		c := newCluster(t, 2)
 		n, others := c.nodes[0], c.nodes[1:]
 		c.putEverywhere(3<<16, c.nodes...) // three whole packs
 		c.stop(n)
@@ -109,7 +109,7 @@ func TestARoundEndsOnceTheNewestPacksHaveMendedAll(t *testing.T) {
 			c.refilled(n)
 		})
 		// The ranges of the missed blocks hold half as many old ones.
-		if !c.placed(missed) || asked > int64(len(others)*len(missed)) {
+		if !c.placed(missed) || asked > int64(len(missed)) {
 			t.Errorf("%d questions were asked for %d blocks", asked, len(missed))
 		}
 	})
