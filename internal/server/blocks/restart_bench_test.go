@@ -21,6 +21,7 @@ var storedBlocks = flag.Int("blocks", 1_000_000, "on each node of BenchmarkResta
 func BenchmarkRestart(b *testing.B) {
 	c := newCluster(b, 3, func(c *cluster) {
 		c.timing = usualTiming
+		c.ctx = b.Context()
 		c.newDisk = func() (vfs.FS, string) { return vfs.Default, b.TempDir() + "/blocks" }
 	})
 	n, stored := c.nodes[0], 0
