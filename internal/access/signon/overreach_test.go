@@ -2,9 +2,11 @@ package signon
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // "user sync" takes bob@example.com and bob for one person, and so must a sign-on.
@@ -35,5 +37,31 @@ func TestALentTokenDoesNotOpenALaterPrivateDirectory(t *testing.T) {
 	defer job.Close(t.Context())
 	if text, _, err := job.ReadFile(t.Context(), "/out/keys/release"); err == nil {
 		t.Errorf("a job has read %q, which is for alice alone", text)
+	}
+}
+
+// The service's user must be a reader of the directory that one rule names. The other rule's jobs are not to read it.
+func TestARuleDoesNotOpenAnotherRulesPrivateDirectory(t *testing.T) {
+	openbug.Expect(t)
+	c := withJobs(t)
+	c.makeZone("/out/keys", "builds")
+	_, err := c.lab.Client("builds").WriteFile(t.Context(), "/out/keys/release", []byte("secret"))
+	must(t, err)
+	var loan Loan
+	if err = c.start(strings.Replace(forJobs, `["/out"]`, `["/out", "/out/keys"]`, 1)); err == nil {
+		loan, err = c.trade("test", claims{"ref": "refs/pull/1/merge"})
+	}
+	if err != nil && strings.Contains(err.Error(), "/out/keys") {
+		return
+	}
+	must(t, err)
+
+	dir, err := client.NewJob(t.TempDir(), loan.Token, "job")
+	must(t, err)
+	job, err := client.Open(t.Context(), client.Options{Home: dir})
+	must(t, err)
+	defer job.Close(t.Context())
+	if text, _, err := job.ReadFile(t.Context(), "/out/keys/release"); err == nil {
+		openbug.Shown(t, "a pull request's job has read %q, which is for releases", text)
 	}
 }
