@@ -53,6 +53,7 @@ func (s sample) readKernel() error {
 	s.Counters["disk"] = cpu.Iowait
 	s.Counters["stolen"] = cpu.Steal
 	s.Counters["idle"] = cpu.Idle
+	delete(links, "lo")
 	for _, link := range links { // a tunnel would count twice in a sum
 		s.Counters["sent"] = max(s.Counters["sent"], float64(link.TxBytes))
 	}

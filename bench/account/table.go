@@ -112,6 +112,7 @@ func printTables(w io.Writer, reportFile string, sampleFiles []string) error {
 	for _, phase := range r.Shares[0].Phases {
 		if phase.Name == "replaying" && len(nodes) > 0 {
 			printNodes(w, nodes, phase)
+			printClients(w, clients, phase)
 		}
 	}
 	printSlowest(w, r)
@@ -174,6 +175,14 @@ func printNodes(w io.Writer, nodes []machine, replay report.Phase) {
 	slices.SortFunc(nodes, func(a, b machine) int { return cmp.Compare(usages[b.name]["read slow"], usages[a.name]["read slow"]) })
 	for _, m := range nodes {
 		row(m.name, usages[m.name])
+	}
+}
+
+// printClients shows each of the users' machines. One that is starved sets the tail, and vanishes in their mean.
+func printClients(w io.Writer, clients []machine, replay report.Phase) {
+	heading(w, "users' machine | "+usageHeading)
+	for _, m := range clients {
+		fmt.Fprintf(w, "| %s | %s |\n", m.name, m.between(replay.Began, replay.Ended).cells())
 	}
 }
 
