@@ -55,6 +55,7 @@ The first row is the gain of the leader's part alone, and the fourth that of the
 At three times the peak, 40 nodes refused work while applying was half idle. The first guess was the nodes' scheduler, which gives saves half of the time.
 One machine showed the cause, with one build machine as busy as the busiest there and 40 ms of delay: its saves took 95 ms at the servers and 514 in all.
 A device had at most 64 updates in flight, so it could save 670 a second, and refused the rest along with its reads.
+That was not the whole answer: at full size [the machines of the busiest users were starved too](where-the-time-goes.md#fifteen-minutes-and-the-machines-hosts).
 
 The default is now 248, which is what nodes already allowed. The price is in the [threat model](../docs/threat-model.md): that many can land on both sides of a fork, if a program has them in flight at once.
 To put several callers' updates in one structure would lift the limit altogether, but they would then fail together.

@@ -108,7 +108,7 @@ A node now uses 1.7 cores, where it used 2.6. There are 360 epochs a second, and
 
 The killed leader was [ready again](repair-by-sums.md) 7 s after its start.
 
-## What stands in the way
+## What stood in the way then
 
 - **Each hop takes about twice its limit**, and no single one has most of the wait. Every message passes two tunnels on cores of which the hosts take 8%, and up to 44%. How much of that a real network would spare was not measured.
 - **The commit waits for slow voters.** The hosts took 31 and 36% of two of the five. A slow leader hands over, but a slow voter stays, so the quorum had no slack. Replace those too.
@@ -122,3 +122,40 @@ The killed leader was [ready again](repair-by-sums.md) 7 s after its start.
 
 On one machine, with a delay added, the limit that refused work turned out to be a device's window of 64 updates. That is now 248, and [a silent node](a-silent-node.md) is left sooner. One machine could not reproduce the refusals after a kill.
 Are those gone, and what gives way next beyond twice the peak? And which spikes come in 15 minutes of the peak, through checkpoints, pruning and collection, where no node shares a disk or a core with another?
+
+## Fifteen minutes, and the machines' hosts
+
+This is `8266ef10` with the two later fixes of [a silent node](a-silent-node.md#what-those-runs-showed-next), on 56 new machines of the same kind and the same tree, with one run each. Their hosts took more than before: 12 to 14% of the cores' time at the peak, and up to 62% of one machine's.
+Nothing was wrong or lost. Times are medians and p99s, in ms.
+
+| | reads | saves | failed |
+| --- | --- | --- | --- |
+| 30 s of the peak, just after an import of 179 s | 18 / 107 | 27 / 110 | none |
+| **15 minutes of the peak**, with a retention of five minutes, and the leader killed once and paused once | 20 / 117 | 31 / 133 | **none of 56.7 million** |
+| three times the peak | 41 / over 1% refused | 69 / the same | 4% |
+| five times | 127 / the same | 153 / the same | 9% |
+
+| mean wait at the peak, ms | read | save | the limit |
+| --- | ---: | ---: | ---: |
+| the device and its round trip | 8.3 | 7.7 | 2.1 |
+| the node's next item; for a save also admission and blocks | 0.3 | 2.8 | 0 |
+| ordering, of which the commit is 4.4 and applying 1.3 | 12.6 | 13.2 | 4.7 |
+| the reply; for a save, vouches first | 0.7 | 7.8 | 0.1, and 2.2 for a save |
+| all | 22.0 | 31.5 | 7 and 9 |
+
+- **The waits did not grow in 15 minutes.** The middle slice of each minute had a p99 of reads between 75 and 136 ms, with no trend. Nothing ended for 201 ms at most.
+  The worst slices, of 3 s each, had 440 ms. One of those is the kill, and another its restart. Six more of 330 to 440 ms have no known cause, and nor has the longest read, of 11.8 s.
+- **The cause of each spike was not found**, by a mistake: the nodes' samples had grown too large to be copied, and the machines were released before that was noticed. The faults are placed by their schedule, and not by the nodes' logs.
+- **The window was not the only cause of the refusals at three times the peak.** They came from two of the 16 machines of users, of which the hosts took 62% and 40%. The busiest user's had less than two of its eight cores.
+  On the other 14 nothing near 1% was refused, and the p99s of reads were 200 to 820 ms. The mean over all machines had hidden this, so the account now shows each. The earlier refusals may have had the same cause.
+- **At five times the peak, applying gives way on the slower nodes.** An epoch took 0.97 ms at the peak, 1.9 at three times and 2.15 at five. That is about 0.7 ms for each epoch and 40 µs for each update, and at 360 epochs a second about 80% of the goroutine.
+  The leader paces by its own speed, so a node whose host takes 40% falls behind, and ordering took 98 ms on average.
+- Voters suspected a silent leader five times during the import, four of them at once, and never replaced it for that.
+
+## What stands in the way
+
+- **These machines cannot show the limit.** Each wake-up of an idle core waits for the host, and every message passes two tunnels. A device and its round trip alone take more than a whole read should.
+  In the quarter of the slices in which the worst machine of users lost least, the p99 of reads was still 89 ms, so the nodes' hosts must matter as much. Ten times the peak needs machines that get their cores.
+- **The cost of a small epoch.** Fewer and larger epochs under load would take applying from about 85% to 70% at five times the peak, for 1 ms more of waiting. That was worked out, and not built.
+- **Slow voters are still not replaced.** To swap one leaves four voters for a moment, and here the slow machines changed from run to run.
+- **A node that is slow but not silent** keeps its devices for 0.6 s or more. Only a second session for late reads would hide that.

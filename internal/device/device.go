@@ -51,7 +51,7 @@ type Config struct {
 	isSuccessor bool
 
 	Endpoint *wire.Endpoint
-	Window   int // updates in flight; the default is 64
+	Window   int // updates in flight; the default is largestWindow
 	// NeverShed is as in client.Options.
 	NeverShed bool
 	// For the gains and risks of these three, see NoVouches in client.Options, and SealFirst and SyncSaves in
