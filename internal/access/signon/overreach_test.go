@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // "user sync" takes bob@example.com and bob for one person, and so must a sign-on.
@@ -42,7 +41,6 @@ func TestALentTokenDoesNotOpenALaterPrivateDirectory(t *testing.T) {
 
 // The service's user must be a reader of the directory that one rule names. The other rule's jobs are not to read it.
 func TestARuleDoesNotOpenAnotherRulesPrivateDirectory(t *testing.T) {
-	openbug.Expect(t)
 	c := withJobs(t)
 	c.makeZone("/out/keys", "builds")
 	_, err := c.lab.Client("builds").WriteFile(t.Context(), "/out/keys/release", []byte("secret"))
@@ -62,6 +60,6 @@ func TestARuleDoesNotOpenAnotherRulesPrivateDirectory(t *testing.T) {
 	must(t, err)
 	defer job.Close(t.Context())
 	if text, _, err := job.ReadFile(t.Context(), "/out/keys/release"); err == nil {
-		openbug.Shown(t, "a pull request's job has read %q, which is for releases", text)
+		t.Errorf("a pull request's job has read %q, which is for releases", text)
 	}
 }
