@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -57,6 +58,8 @@ is not mounted, or if PATH is, nothing is changed.`,
 				return a.stayAndMove(cmd, s.keepInStep)
 			}
 			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
+				// A new process would collect its garbage three times during one scan. This puts that off, and its pages are never touched.
+				defer runtime.KeepAlive(make([]byte, 16<<20))
 				if err := s.checkPatterns(ctx, c, p); err != nil {
 					return err
 				}

@@ -23,23 +23,27 @@ func (d *digest) add(other digest) { d[0], d[1] = d[0]+other[0], d[1]+other[1] }
 
 // digestOf takes of an entry all that could make a plan have a step for it.
 func digestOf(prefix, name string, s plan.State) digest {
-	switch s.Kind {
-	case plan.File:
-		s.Sum = [32]byte{}
-	case plan.Dir:
+	switch {
+	case s.Kind == plan.Dir:
 		s = plan.State{Kind: plan.Dir}
+	case s.Mark.Flag:
+		s.Kind = plan.Unknown // which no scan gives
 	}
-	text := make(encoder, 0, 256)
-	text.text(prefix)
-	text.text(name)
-	text.state(&s)
+	text := make([]byte, 0, 512) // on the stack, unlike an encoder
+	for _, n := range [...]int64{int64(s.Kind), int64(s.Mode), int64(s.Mark.ID), s.Mark.Size, s.Mark.ModTime, s.Mark.ChangeTime} {
+		text = binary.AppendVarint(text, n)
+	}
+	if s.Kind == plan.Symlink {
+		text = append(text, s.Sum[:]...)
+	}
+	text = append(append(text, prefix...), name...)
 	sum := sha256.Sum256(text)
 	return digest{binary.BigEndian.Uint64(sum[:]), binary.BigEndian.Uint64(sum[8:])}
 }
 
 // digestOfPrivate is for the inode of a private directory, which is agreed on too.
 func digestOfPrivate(name string, id uint64) digest {
-	return digestOf(name, "", plan.State{Kind: plan.Unknown, Mark: plan.Mark{ID: id}})
+	return digestOf(name, "/", plan.State{Kind: plan.Unknown, Mark: plan.Mark{ID: id}})
 }
 
 // A summary is what the record says of its whole tree. It is zero unless the saved directory has held just what is agreed.
@@ -56,7 +60,7 @@ func (r *record) summarize() (s summary) {
 	return s
 }
 
-// addAgreed makes a digest that no scan has if anything is in doubt, since no scan gives a Mark with the Flag.
+// addAgreed makes a digest that no scan has if anything is in doubt.
 func (r *record) addAgreed(d *digest, dir *plan.Entry, prefix string) {
 	for _, e := range dir.Children {
 		agreed := e.Agreed[plan.Local]

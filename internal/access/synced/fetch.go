@@ -30,7 +30,7 @@ type placement struct {
 
 // fetch carries out steps on the local side, in their order but for the copies.
 func (r *round) fetch(ctx context.Context, steps []*plan.Step) {
-	inBatches(func(queue chan<- placement) {
+	inBatches(min(len(steps), maxPlaced), func(queue chan<- placement) {
 		stager := r.folder.NewStager(workDir)
 		defer stager.Close()
 		isNew := map[string]bool{} // of directories

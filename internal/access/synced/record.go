@@ -102,7 +102,7 @@ func (r *record) unseal(data []byte) (frame *decoder, rest []byte) {
 		return nil, nil
 	}
 	sealed, rest := data[n:][:length], data[n:][length:]
-	plain, err := r.box.Open(nil, nil, sealed, frameContext)
+	plain, err := r.box.Open(sealed[:0], nil, sealed, frameContext)
 	if err != nil {
 		return nil, nil
 	}

@@ -10,11 +10,15 @@ import (
 	"forkguard.dev/forkguard/internal/access/transfer"
 )
 
-// maxBatch is how many entries go into one update, or get their local names after one wait for the record.
-const maxBatch = 1024
+const (
+	// maxSent is how many entries go into one update.
+	maxSent = 1024
+	// maxPlaced is how many get their local names after one wait for the record, which takes three syncs in a row.
+	maxPlaced = 8192
+)
 
 // inBatches gives use whatever has been produced while it was busy, until produce has returned.
-func inBatches[T any](produce func(chan<- T), use func([]T)) {
+func inBatches[T any](maxBatch int, produce func(chan<- T), use func([]T)) {
 	queue := make(chan T, maxBatch)
 	go func() {
 		defer close(queue)
@@ -38,7 +42,7 @@ type edit struct {
 
 // send carries out steps on the saved side, in their order but for the copies.
 func (r *round) send(ctx context.Context, steps []*plan.Step) {
-	inBatches(func(queue chan<- edit) {
+	inBatches(maxSent, func(queue chan<- edit) {
 		for _, s := range steps {
 			prepare := func() error {
 				if !r.mayTry(s) {
