@@ -10,11 +10,13 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/sys/diskspace"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 const partialPrefix = ".forkguard-partial-"
@@ -202,7 +204,13 @@ type sparseWriter struct {
 	tee      Tee // or nil
 	offset   int64
 	err      error
+
+	unstarted  int64 // bytes since the disk was last told to begin
+	isStarting atomic.Bool
 }
+
+// startEvery is how much is written before the disk is told to begin on it. Otherwise it would idle until the sync.
+const startEvery = 16 << 20
 
 func (w *sparseWriter) Write(p []byte) (int, error) {
 	if w.err = onDisk(w.observer, func() error { return w.write(p) }); w.err != nil {
@@ -210,6 +218,13 @@ func (w *sparseWriter) Write(p []byte) (int, error) {
 	}
 	if w.tee != nil {
 		w.tee.Write(p)
+	}
+	if w.unstarted += int64(len(p)); w.unstarted >= startEvery && w.isStarting.CompareAndSwap(false, true) {
+		w.unstarted = 0
+		go func() {
+			defer w.isStarting.Store(false)
+			durable.StartWriting(w.file)
+		}()
 	}
 	w.offset += int64(len(p))
 	w.observer.Advanced(int64(len(p)))

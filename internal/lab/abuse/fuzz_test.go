@@ -47,6 +47,7 @@ func seeds() []seed {
 		{blockrpc.Service, blockrpc.KindMissing, &blockrpc.Names{{}}},
 		{blockrpc.Service, blockrpc.KindFetchCaughtUp, new(format.Hash)},
 		{blockrpc.Service, blockrpc.KindFetchExcerpt, new(blockrpc.ExcerptRequest)},
+		{blockrpc.Service, blockrpc.KindFetchSmall, new(blockrpc.Names)},
 	}
 	for _, kind := range []wire.Kind{wire.CallStatus, wire.CallGrants, wire.CallPolicy, wire.CallConsistency, wire.CallEpochs, wire.CallHorizon, wire.CallReplayStart} {
 		all = append(all, seed{wire.Archive, kind, &wire.Range{From: 1, To: 3}})

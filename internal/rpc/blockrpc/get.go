@@ -62,6 +62,14 @@ func (c *Client) Get(ctx context.Context, h format.Hash) ([]byte, error) {
 // The block may be in loan's memory, unless that is nil.
 func (c *Client) GetSized(ctx context.Context, h format.Hash, size int, loan *bufpool.Buffers) ([]byte, error) {
 	d := &download{client: c, hash: h, isLarge: size > largeTransfer, loan: loan}
+	if 0 < size && size <= largestShared {
+		defer c.sharing.underWay.Add(-1)
+		if c.sharing.underWay.Add(1) > crowd {
+			if block := d.share(ctx, size); block != nil {
+				return block, nil
+			}
+		}
+	}
 	block, err := d.whole(ctx, KindFetch)
 	if err == ErrMissing {
 		block, err = d.whole(ctx, KindFetchCaughtUp) // A false ErrMissing is an accusation, and a block may still be in the log.

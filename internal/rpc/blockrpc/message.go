@@ -36,6 +36,7 @@ const (
 	KindFetchExcerpt                       // ExcerptRequest -> format.Excerpt. One with no table is like the answer to Fetch
 	KindSameSums                           // Sums -> Presence: in which ranges does this node hold just those blocks, durably?
 	KindOffer                              // Offers -> Presence: which of them should the caller not send for now?
+	KindFetchSmall                         // Names -> Blocks: the first of them, as far as the node has them at hand. An empty one is no denial
 )
 
 const (

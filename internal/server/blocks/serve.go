@@ -75,7 +75,7 @@ type User struct {
 }
 
 // readerCalls are all that such a connection may make.
-var readerCalls = []wire.Kind{blockrpc.KindPing, blockrpc.KindBackpressure, blockrpc.KindFetch, blockrpc.KindFetchCaughtUp, blockrpc.KindFetchExcerpt}
+var readerCalls = []wire.Kind{blockrpc.KindPing, blockrpc.KindBackpressure, blockrpc.KindFetch, blockrpc.KindFetchCaughtUp, blockrpc.KindFetchExcerpt, blockrpc.KindFetchSmall}
 
 // ServeUser is Serve for one of a user's devices, which share the user's limits.
 func (s *Store) ServeUser(conn *wire.Conn, user User) {
@@ -191,6 +191,8 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 			return nil, err
 		}
 		return s.excerpt(want, loan)
+	case blockrpc.KindFetchSmall:
+		return s.fetchSmall(request, loan)
 	case blockrpc.KindPut, blockrpc.KindStoreLocal:
 		blocks, err := decodeBlocks(request)
 		if err != nil {

@@ -3,6 +3,8 @@ package durable
 import (
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // SyncData forces a file's bytes and length to disk, but not its times. After
@@ -12,5 +14,12 @@ func SyncData(f *os.File) error {
 		if err := syscall.Fdatasync(int(f.Fd())); err != syscall.EINTR {
 			return os.NewSyscallError("fdatasync", err)
 		}
+	}
+}
+
+// StartWriting has the disk begin on a file's bytes, so that a later sync has less to wait for. The file may be closed meanwhile.
+func StartWriting(f *os.File) {
+	if raw, err := f.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { unix.SyncFileRange(int(fd), 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
 	}
 }
