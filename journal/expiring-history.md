@@ -50,3 +50,26 @@ device's own head, so two users could still date a false epoch out of its reach.
 mark would stop expiry whenever none works. But a device knows some dates for certain: an epoch that holds its own
 seal is younger than that seal. It keeps eight such, spread over half the period, in a file that is written about
 once in two days, and refuses a horizon beyond any of them. A device with none can only name the markers, and does.
+
+## Space and cost, as the manual once gave them
+
+Under steady overwriting, disk use levels off. With a period of 10 s, one node took 12 GB of 8 KB files in a
+quarter of an hour (`bench/collect.sh space`):
+
+| after | written, MB | blocks | ledger | Raft log |
+| --- | --- | --- | --- | --- |
+| 1 min | 672 | 251 | 290 | 17 |
+| 5 min | 3,360 | 296 | 291 | 65 |
+| 10 min | 8,096 | 429 | 305 | 137 |
+| 15 min | 12,128 | 310 | 295 | 137 |
+
+About 280 MB of the ledger was room that Pebble reserves, and the Raft log stops at about 140 MB. Since
+[the ledger's keys were changed](layers-on-disk.md) that room was 140 MB, and now none is set aside. A round ends by compacting what
+has expired. With eight minutes of 128-byte files, its tables then stayed between 44 and 151 MB.
+
+A busy cluster then made an epoch every 1.3 ms at most, and an idle one only those of the rounds and the hourly votes.
+
+**At the peak, collecting every few seconds added little to the p99**: 17 ms for reads and 20 for saves,
+against 14 and 18 without. Those are medians of three runs each way; the worst were 19 and 24, against 27 and 32,
+and in no pair of runs did collection add more than a fifth. That was five nodes on one machine, with 100,000 files and
+a period of 6 s, so rounds were short. See [those runs](runs-before-pins.md#on-one-machine).

@@ -28,7 +28,7 @@ type document struct {
 // documents returns the notices, and the pages for users under the names that their links expect.
 func (r *release) documents() []document {
 	documents := []document{{r.noticesPath(), filepath.Base(r.noticesPath())}}
-	for _, name := range r.find("README.md", "CHANGELOG.md", "SECURITY.md", "docs/*.md", "docs/*.svg", "docs/*.png") {
+	for _, name := range r.find("README.md", "CHANGELOG.md", "SECURITY.md", "docs/*.md", "docs/*.svg", "docs/*.png", "spec/*.md") {
 		documents = append(documents, document{filepath.Join(r.source, name), name})
 	}
 	return documents
