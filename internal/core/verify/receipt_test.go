@@ -94,6 +94,21 @@ func TestAReadIsAnsweredFromAnAcceptedStateThatNoListHasTouched(t *testing.T) {
 	}
 }
 
+// A node can answer a ticket before it has been told of the next in the same epoch. Its receipt for that one is then not the client's.
+func TestTwoTicketsOfOneEpochAreAnsweredUnderTheFirstOnesReceipt(t *testing.T) {
+	s, _, b := laggingScene(t)
+	first := ask(b, stat("d/f"))
+	firstID := uint64(lastRead)
+	second := ask(b, stat("d/f"))
+	s.OrderOps(first, second)
+	early := sent(s.Answer(b, nil, 0, map[uint64]*verify.Op{firstID: first}))
+	early.Receipt.Hash, early.Receipt.Ticket = first.Hash, early.Reads[0].Ticket
+	s.accept(b, early)
+	if late := s.accept(b, s.Answer(b, nil, 0, map[uint64]*verify.Op{firstID + 1: second})); len(late.Reads) != 1 {
+		t.Error("the second has no answer")
+	}
+}
+
 // Otherwise a voucher would show a save that its receipt does not pin.
 func TestADeviceThatHasReplayedFurtherStillReadsAtItsReceipt(t *testing.T) {
 	s, a, b := laggingScene(t)

@@ -222,9 +222,14 @@ func (b *replyBuilder) receiptAt(size uint64, receipts []*Receipt) *Receipt {
 	return nil
 }
 
+// sendsReceipt is false if the client has one of that epoch already, which may be for another of its tickets.
+func (b *replyBuilder) sendsReceipt() bool {
+	return b.usesReceipt && b.receipt.Size() != b.old.ReceiptSize
+}
+
 // addReceipt adds the one that the answers rest on, unless the client has it.
 func (b *replyBuilder) addReceipt(c *Cursor) {
-	if b.usesReceipt && b.receipt.Epoch+1 != c.ReceiptSize {
+	if b.sendsReceipt() {
 		b.Reply.Receipt = new(b.receipt.Receipt)
 		b.named = append(b.named, b.receipt.Epoch)
 		c.ReceiptSize = b.receipt.Epoch + 1
@@ -320,7 +325,7 @@ func (b *replyBuilder) reads(plan *Plan) error {
 			b.past.KeepView(v) // the next page will be asked for
 		}
 		place := r.ReadReceipt
-		if r.Epoch == b.receipt.Epoch && r.Hash == b.receipt.Hash {
+		if b.sendsReceipt() && r.Epoch == b.receipt.Epoch && r.Hash == b.receipt.Hash {
 			place.Ticket = format.InclusionProof{} // the receipt shows it
 		}
 		b.Reads = append(b.Reads, place)
