@@ -48,3 +48,9 @@ In the seventh row jobs replayed by themselves whenever a listener was 100 ms la
 100,000 jobs ran at about 250 a second, a tenth of them ended with a save in flight, and none failed. The policy stayed at 1,320 bytes. A new job's note, which holds the vector and the tally, varied from 3,856 to 5,156 bytes with no trend, and had 3,432 before.
 **A node's live heap rose from 66 MB after 10,000 jobs to 213 MB.** In one node's profile, three quarters of the rise seemed to be the tail of the Raft log, which stops at 128 MB, and a tenth was the cache of blocks.
 Nothing there is kept for a job, but no run was long enough to fill those, so "within 10% after a million" is not shown.
+
+## The runs behind the manual's table
+
+The aim for a first read is 250 ms, which jobs miss when nobody is connected. The machine's load average was 60 to 190 during the runs in [the manual](../docs/tokens.md#speed).
+At a load of 230, the saves of 10,000 live jobs took 4 s at the median and 52 s at the p99, and some jobs failed after a minute.
+100,000 jobs left the policy as it was, and a new job's note at 4 to 5 KB. A node's heap grows until its log and caches are full. With a budget of 512 MiB it [stayed at 80 to 102 MB](reviews/a-heap-that-seemed-to-grow-with-jobs.md) from 25,000 jobs to 50,000.

@@ -14,7 +14,7 @@ A writer could not check what was wrapped to somebody else. Grants and the escro
 
 ## The fix
 
-An amendment's [escrow](../../docs/keys.md#secrets) now wraps each new secret to each administrator's device with an ephemeral key that is derived from the secret.
+An amendment's [escrow](../../spec/encryption.md#secrets) now wraps each new secret to each administrator's device with an ephemeral key that is derived from the secret.
 Whoever has the secret can make the same bytes, and look for them in the signed amendment. A writer does so before it first encrypts with a key, and otherwise refuses the save and names the thief's device.
 It checks the zone's first key too, because the tags come from that one. Reading and removing go on, and the revocation brings a key that writers accept.
 

@@ -4,7 +4,7 @@
 // new one encrypts the one before, so whoever is granted the newest can read
 // everything, and whoever is left with an old one can read nothing newer.
 // A break in the chain keeps what is older from those who come later.
-// docs/keys.md gives the exact formats.
+// spec/encryption.md gives the exact formats.
 package secret
 
 import (

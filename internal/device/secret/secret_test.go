@@ -208,7 +208,7 @@ func TestGarbageDoesNotOpen(t *testing.T) {
 	}
 }
 
-// The same figures are in docs/keys.md.
+// The same figures are in spec/encryption.md.
 func TestVectors(t *testing.T) {
 	s := Secret(bytes.Repeat([]byte{1}, 32))
 	announced := s.PolicyRecord(0, 0, nil)
