@@ -184,6 +184,10 @@ part_cache() {
   serve alice
   load "cache, stored" PUT "$(<url)"
   kill $! && wait $!
+  serve bob
+  load "cache, hits just after" GET "$(<url)" # Nobody gets a lease for two seconds after a write.
+  kill $! && wait $!
+  sleep 2
   serve carol
   load "cache, first hits" GET "$(<url)"
   load "cache, later hits" GET "$(<url)"
