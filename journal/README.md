@@ -111,6 +111,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [a-full-disk](a-full-disk.md): a disk that fills in mid-write.
 - [cutting-files](cutting-files.md): where files are cut into blocks.
 - [segments](segments.md): small reads and writes in a large file, with a key for each 16 KB.
+- [fetching-a-tree](fetching-a-tree.md): files with no names, synced in batches, and small blocks that share calls.
 - [the-cost-of-bulk](the-cost-of-bulk.md): transfers against their floor, shared updates in the cache, and slow links.
 - [blocks-on-disk](blocks-on-disk.md): pack files, not Pebble.
 - [moving-blocks](moving-blocks.md): hedged reads, and one upload.

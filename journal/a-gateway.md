@@ -24,4 +24,7 @@ The package refuses one while it parses the request, prints `exclusive` in every
 Getting around it means forging the request that it sees, editing the XML that it writes, and replacing its table of locks. That is writing `LOCK` again, for one test.
 RFC 4918 lets a server choose its kinds of lock, and `supportedlock` says truly that it has only exclusive ones.
 
-The gateway's speed has not been measured.
+## Speed
+
+[The figures](../docs/benchmarks.md#contents) are ahead of `rclone serve`, but for a large `GET`. `http.ServeContent` reads 32 KB at a time, so a range of 64 KB took two or three round trips in a row, and each read of a stream went through all that was being fetched ahead.
+It now reads up to 1 MB at once. That was not timed alone. A large `GET` still takes 2.6 times as long as rclone's, which sends from the kernel's cache and checks nothing, and twice as long as `get`. We did not find out why; it reads ahead only as far as it has come, and it is paced.

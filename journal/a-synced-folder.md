@@ -31,7 +31,7 @@ So each step is noted first. An update is settled by the saved version, and a re
 - Removing last keeps a moved file safe, and so a rename never synced under a full quota: the copy needed the room that the removal would free.
   A copy that a quota refuses is now tried again in one update with the removal of a file that has its sum. Tying the two always would let a colleague's edit of the original hold up the copy.
 
-## Speed: both targets are missed
+## Speed, at first
 
 `bench/sync.sh`: 15,000 files in 780 directories, three nodes on the same 32 cores, ext4. Times are in ms. In runs 2 and 3 the host took CPU away.
 
@@ -51,6 +51,25 @@ and renames them one after another. Several staging directories, and a sum taken
 A run with nothing to do was to take under twice a `find`. It takes 2.9 to 4.4 times a bare one, and 1.2 to 1.8 times one that reads sizes and times. Any command takes 1.4 to 1.7 times a bare `find`,
 which leaves about 11 ms for the scan, the record and the plan. They take 30. A profile on three cores gives the scan 54 ms of CPU and the record 11, which run beside the round trip.
 Then come 17 ms on one goroutine: 6 to recall the saved side, 6 to enter the scan, and the rest to plan. Meeting the target takes a check, inside the scan, that skips all three.
+
+## Speed, later: both targets are still missed
+
+One run of the same script, on a quiet machine, a little before `765a0a89`.
+
+| | `sync` | beside it |
+| --- | ---: | ---: |
+| first run down, three times | 1,369 to 1,446 | `get -r`: 783 to 947 |
+| nothing to do | 51 | `find`: 20; `find -printf`: 50; `forkguard stat`: 25 |
+| one edit | 134 | |
+
+**The first run** now stages files [in batches](fetching-a-tree.md), sums them as it writes, and renames them side by side. The tests of kills have too few files to rename any side by side.
+It is faster than `get -r` was, but `get -r` gained as much. We did not link new files straight to their places: after a kill, a file that is missing could then have been deleted by the user, or never made.
+What is left is a second name for each file, listing all before fetching any, and three syncs in a row for each batch of notes. Batches have since grown from 1,024 to 8,192, which was not timed.
+
+**A run with nothing to do** compares a digest of its scan, and the saved directory's hash, with two that the record has. It then neither decodes the tree nor plans. One regular expression, which every command compiled at its start, took 2 MB and some ms.
+The scan is what is left, at 50 ms of CPU, for a `stat` of each file. It set off three collections of garbage, which it no longer does; that was not timed either. A bare `find` looks at no file, and takes less than our start and one round trip.
+
+A sum passes over each aligned MiB of zeros, so that holes take no time. An independent test had found that a sparse image of 4 TiB held a sync up for hours.
 
 ## Windows
 

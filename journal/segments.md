@@ -63,22 +63,42 @@ These are seconds on a quiet machine of 32 cores, with files of 512 MB: the medi
 | `put -r` of Go's tree; rclone to MinIO took 9.86 | 2.91 (3.13) | 2.81 (3.02) | 0.28 of rclone | 0.5 |
 | `get -r`; rclone took 2.27 | 3.32 (3.47) | 3.42 (3.48) | 1.5 of rclone | 0.5 |
 
-Reading a whole file on a mount has become slower, for no known cause. The build cache stored 2,390 small entries a second, against 1,920, and served 4,540 against 3,860 for the first time. bazel-remote was not run.
+Reading a whole file on a mount had become slower: see [the cost of bulk](the-cost-of-bulk.md#a-large-file-on-a-mount). The build cache stored 2,390 small entries a second, against 1,920, and served 4,540 against 3,860 for the first time. bazel-remote was not run.
 To take them: `bench/contents.sh PROGRAM random sqlite large`, in turn with the old program.
 
 ## A wrong turn: quotas and purges
 
 Dead segments take room that a file's size does not show. We first let nodes take five thirds of the size under a quota, where they had taken 65/64.
 A review refused that, since it weakens a documented bound for everybody. Nodes cannot tell dead segments from live ones, so the writer must keep the bound (`a7637a62`).
-While there is any quota, an edit slices no leaf, and an edit, a copy or a restore stores anew those that were sliced before.
+While there was any quota, an edit sliced no leaf, and an edit, a copy or a restore stored anew those that were sliced before. The next section has replaced that.
 An independent test then found that the first quota made an edit void that was under way. That edit is now stored again and sent again.
 
 We had also taken it for enough that a purge destroys the keys of replaced segments. But their ciphertext would stay for as long as the file lives, so a purge saves the present file again.
 
+## Small writes under a quota
+
+So any quota, anywhere, made each small write store 1 MB again.
+
+| option | why not, or what it gave |
+| --- | --- |
+| A second size in the entry, which quotas count | It changes what is signed, and a quota would no longer count what `ls` shows. Not built |
+| Use the 1/64 that nodes allow, and then store the most wasteful leaf anew | After tables and indexes, that is 750 segments for each GB. Then each write would store about 400 KB, by the arithmetic of a log with 1% to spare. Not built alone |
+| Cut a leaf into 64 KB at its first edit | The first write to each leaf still stores 1 MB. Not built alone |
+| **Both: slice while there is room, and store wasteful leaves anew in pieces of 64 KB** | No format and no bound changes. Chosen |
+
+A piece of 64 KB is replaced whole when there is no room, so it never wastes any. A page that is written again and again has a leaf of its own, and costs no room either.
+These are the KB stored for each random write of 4 KB in a file of 128 MB, in one copy:
+
+| writes | no quota | a quota, before | a quota, now |
+| --- | ---: | ---: | ---: |
+| the first 80 | 29 | 1,094 | 29 |
+| the next 420 | 31 | | 279 |
+| the next 1,500 | 49 | | 84 |
+
+The file stayed at 1.0148 times its size, against the bound's 1.0156. The writer remembers what lies below each index that it has weighed, and a node the sizes that it has added up, so neither goes through the whole file at each write. The time of a write was not measured.
+
 ## What stands in the way
 
-- **Any quota, anywhere, takes away the gain for writes.** Reads, appends and holes keep theirs. The way out is a second size in the entry, which quotas count, and that changes what is signed.
-  A budget of 1/200 of the file was considered: 2 GB would use it up in 640 writes, and then store half a leaf for each.
-- Under a quota, the node also still asks for the size of every block at each save.
+- Under a quota, writes all over a file store most of it anew once, and leave it with sixteen times as many blocks.
 - A file of up to 256 KB is still saved whole, and the first edit of an old leaf stores all of that.
 - An update with an index is stored first and ordered afterwards, which is one sync more than a small file waits for.

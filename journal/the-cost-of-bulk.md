@@ -15,7 +15,19 @@ These are shares of the client's CPU, from `perf record` of one `put` and one `g
 | copying into the frame | 5% | 5.5% | |
 | **all, over the floor** | **2.4** | **1.6** | 1.4, if the second pass counts as floor |
 
-`get` is at 1.4. The largest part of its excess is new memory for each frame that arrives.
+`get` was at 1.4, and the largest part of its excess was new memory for each frame that arrives. A long stream's frames and leaves are now lent from a pool (`5119b607`).
+For 1 GB that took `get` from 3.8 to 5.6 s of CPU to 3.1 to 3.4. Its time varied from 1.0 to 4.8 s with the one sync at its end, so the disk is now told to begin after each 16 MB: 0.76 s, in one run.
+
+## A large file on a mount
+
+Reading had become slower with segments. We found no cost of the segments themselves, but a stream took new memory twice for each leaf, pushed all else out of the cache, and spent 15% of the CPU on writing itself into the home.
+Beyond 16 MB it now does neither of the first two, and the home takes at most 128 MB a second, which a slow link never reaches. Reading 1 GB went from 1.10, 1.16 and 1.28 s to 1.01, 1.03 and 1.30.
+
+A writer and the stream behind it took turns at one lock for each 64 KB, with two calls of `statfs` each. Whole new blocks are now written in runs, outside the lock. That was not timed alone.
+In one run beside MooseFS, writing took 3.42 s against 3.44, and reading 0.99 against 1.44.
+
+What bounds reading is the kernel, which asks for 128 KB at a time. With the mount's `read_ahead_kb` at 1024, one run took 0.73 s against 1.22, and 0.65 with no pacing either.
+We left that alone: only root may set it, a fault in a mapping would fetch eight times as much, and the mount's rules for shrinking files were tested with the kernel's usual window.
 
 A digest can be weak, because a writer never trusts one: it encrypts its own bytes under the key that it finds, and compares the names. It only has to be unpredictable without the generation's key.
 GMAC was the first idea, and should cost more than the checksum. BLAKE3 for the segments would halve the hashing on x86, but the library has no fast code for ARM. Neither was built.
@@ -29,8 +41,21 @@ We did not answer a PUT before its entry is saved, since the manual promises oth
 
 Hits cost 0.55 ms of CPU the first time and 0.2 ms later, where bazel-remote took 0.25. Each started two goroutines, to watch it and to fetch its one block, and now starts neither.
 
-**No rate has been measured since these changes, and none on a quiet machine**, nor has a tree been timed beside rclone. `bench/contents.sh PROGRAM transfer tree rclone cache bazel-remote` does both.
-With 16 callers, the rate cannot exceed 16 over the time of an update, which waits for three syncs in a row. bazel-remote has no log and no copies to wait for, so we expect it to stay ahead on a quiet disk.
+On a quiet machine, with 16 callers and three runs, it stores 2,390 to 2,650 entries a second, and bazel-remote 4,150 to 5,810. **Both targets are missed.**
+
+A lone update takes 3.6 ms there, for three syncs in a row. So 16 callers could store at most 4,450 a second, if an update of 16 entries took no longer than one of one. It does take longer:
+with three nodes, blocks of over 21 KB in all do not go through the log, and are stored first. bazel-remote has no log and no copies to wait for.
+We tried waiting for a share of the callers that were seen lately, in one run each. None gained, so the rule stays.
+
+| an update waits for | at most | entries a second |
+| --- | --- | ---: |
+| as many as are on their way | 1 ms | 2,090 |
+| all of the callers | 4 ms | 1,730 |
+| half of them | 2 ms, 4 ms | 2,110, 1,980 |
+| a third | 2 ms | 2,200 |
+
+bazel-remote serves 17,200 to 21,300 hits a second, from the local disk's cache. We serve 4,500 to 4,700 while nobody can have a lease, since each hit is then a fresh read of 3.5 ms,
+and 12,800 to 13,800 under one. Those still fetch each block from a node, as 10,000 entries do not fit the 32 MB that a client keeps. More memory would win the benchmark and no build, which asks for each entry once.
 
 ## Costs that grew faster than the job
 
@@ -49,4 +74,5 @@ The first version of that waited for a second dead node once for each block, sin
 
 - A mount looks at the end of each file that is open for reading, for the sake of `sendfile`. With 6,000 open that takes half a core. It could skip a file while its lease lasts, if the device's own saves were told to it.
 - A mount lists and sorts all of a directory for its first name. Reading it page by page needs a view that lasts while the directory is open.
-- In `get -r` of Go's tree, half of the CPU goes to the kernel's creating, syncing and renaming of each file. `put -r` sends one update at a time.
+- `put -r` sends one update at a time. [`get -r` has its own entry](fetching-a-tree.md).
+- `put` of a large file is still at 1.6 times its floor.
