@@ -20,7 +20,8 @@ Every time below is from a machine on which other work, at a low priority, took 
 | Where are the files? | On eight ext4 file systems in memory. | The disk, on which eight tests at once stood still for 30 s. Or tmpfs, which saved no CPU over ext4 in memory (92 s against 91), syncs in no time and reuses no inode number. |
 | When do the lone scenarios run? | Last, side by side: 128 s. | In turn: 321 s. |
 
-The first whole run took **1,230 s** and 21,700 CPU seconds. It had no times for most tests. One test failed, rightly, and none by chance.
+The first whole run took **1,230 s** and 21,700 CPU seconds. The second, after the changes to compiling below, took **1,159 s** and 19,400.
+Neither had times for most tests, so both ended with a minute's wait for one. Each found one fault of the program.
 
 Mistakes:
 
