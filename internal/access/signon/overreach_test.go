@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // "user sync" takes bob@example.com and bob for one person, and so must a sign-on.
@@ -61,5 +62,25 @@ func TestARuleDoesNotOpenAnotherRulesPrivateDirectory(t *testing.T) {
 	defer job.Close(t.Context())
 	if text, _, err := job.ReadFile(t.Context(), "/out/keys/release"); err == nil {
 		t.Errorf("a pull request's job has read %q, which is for releases", text)
+	}
+}
+
+// The directory is made for a rule that is yet to be written, while another rule's job is running.
+func TestALentTokenDoesNotOpenALaterDirectoryOfItsMakers(t *testing.T) {
+	openbug.Expect(t)
+	c := withJobs(t)
+	loan, err := c.trade("test", nil)
+	must(t, err)
+	c.makeZone("/out/keys", "builds")
+	_, err = c.lab.Client("builds").WriteFile(t.Context(), "/out/keys/release", []byte("secret"))
+	must(t, err)
+
+	dir, err := client.NewJob(t.TempDir(), loan.Token, "job")
+	must(t, err)
+	job, err := client.Open(t.Context(), client.Options{Home: dir})
+	must(t, err)
+	defer job.Close(t.Context())
+	if text, _, err := job.ReadFile(t.Context(), "/out/keys/release"); err == nil {
+		openbug.Shown(t, "a job has read %q, though a trade would now be refused", text)
 	}
 }
