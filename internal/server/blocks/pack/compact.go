@@ -112,19 +112,11 @@ func (s *Store) compact(ctx context.Context, oneIn uint32, pace func(context.Con
 func (s *Store) compactOnce(ctx context.Context, oneIn uint32, pace func(context.Context, int) error) error {
 	kept := map[*file]uint32{}
 	for _, f := range s.allFiles() {
-		length := f.length() // with the records that have been wiped
-		rows, err := s.rows(f)
+		live, all, err := s.weigh(f)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		var live, all uint32
-		for _, r := range rows {
-			all += headerSize + r.size
-			if s.index.get(r.hash).at == (place{f.number, r.offset}) {
-				live += headerSize + r.size
-			}
-		}
-		if all = max(all, length); live <= all-all/oneIn {
+		if live <= all-all/oneIn {
 			kept[f] = live
 		}
 	}
@@ -143,6 +135,22 @@ func (s *Store) compactOnce(ctx context.Context, oneIn uint32, pace func(context
 		}
 	}
 	return skipped
+}
+
+// weigh returns how many of a pack's bytes are in use, and how many it has.
+func (s *Store) weigh(f *file) (live, all uint32, err error) {
+	length := f.length() // with the records that have been wiped
+	if live, ok := f.allInUse(); ok {
+		return live, length, nil
+	}
+	rows, err := s.rows(f)
+	for _, r := range rows {
+		all += headerSize + r.size
+		if s.index.get(r.hash).at == (place{f.number, r.offset}) {
+			live += headerSize + r.size
+		}
+	}
+	return live, max(all, length), err
 }
 
 // hasRoomToCopy reports whether so many bytes fit. A copy that ran out of

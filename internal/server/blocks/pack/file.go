@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -97,6 +98,7 @@ type file struct {
 	number  uint32
 	disk    vfs.File
 	sealing sync.WaitGroup
+	indexed atomic.Int64 // how many entries of the index point here
 
 	listing sync.RWMutex // keeps the table from being read, or made again, during a wipe
 	reading sync.RWMutex // keeps disk open
@@ -106,10 +108,35 @@ type file struct {
 	idle         sync.Cond
 	rows         []row // until it is sealed
 	sealed       bool
+	listed       listed // once it is
 	size, synced uint32
 	syncing      bool
 	err          error // of a failed sync, after which no later one can be believed
 	givenUp      bool  // Store.Sync has reported that
+}
+
+// listed sums up a table.
+type listed struct {
+	rows  int64
+	bytes uint32 // with their headers
+}
+
+// noteSealed is given the rows of the pack's table.
+func (f *file) noteSealed(rows []row) {
+	sum := listed{rows: int64(len(rows))}
+	for _, r := range rows {
+		sum.bytes += headerSize + r.size
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.rows, f.sealed, f.listed = nil, true, sum
+}
+
+// allInUse reports whether the index points to every record, so that nothing need be looked up to find garbage. It returns their size.
+func (f *file) allInUse() (bytes uint32, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.listed.bytes, f.sealed && f.indexed.Load() == f.listed.rows
 }
 
 func newFile(number uint32, disk vfs.File) *file {

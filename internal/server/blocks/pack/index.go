@@ -3,7 +3,6 @@ package pack
 import (
 	"hash/maphash"
 	"slices"
-	"sort"
 	"sync"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -44,7 +43,7 @@ func (x *index) update(h format.Hash, change func(*place, *tick)) entry {
 	defer lock.Unlock()
 
 	bucket := x.buckets[n]
-	i := sort.Search(len(bucket), func(i int) bool { return bucket[i].fingerprint() >= key })
+	i := search(bucket, key)
 	if i < len(bucket) && bucket[i].fingerprint() == key {
 		was := bucket[i]
 		if change(&bucket[i].at, &bucket[i].used); bucket[i].at == (place{}) {
@@ -60,6 +59,19 @@ func (x *index) update(h format.Hash, change func(*place, *tick)) entry {
 		x.buckets[n] = slices.Insert(bucket, i, e)
 	}
 	return entry{}
+}
+
+// search returns where a fingerprint is or belongs. They are spread evenly, so that is a few entries from
+// where its value says. A binary search would miss the processor's cache at each step.
+func search(bucket []entry, key uint64) int {
+	i := int(key >> 32 * uint64(len(bucket)) >> 32)
+	for i < len(bucket) && bucket[i].fingerprint() < key {
+		i++
+	}
+	for i > 0 && bucket[i-1].fingerprint() >= key {
+		i--
+	}
+	return i
 }
 
 func (x *index) get(h format.Hash) entry { return x.update(h, func(*place, *tick) {}) }

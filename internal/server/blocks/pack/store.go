@@ -144,7 +144,6 @@ func (s *Store) loadPack(number uint32) error {
 		return err
 	}
 	f := newFile(number, disk)
-	f.sealed = true
 	info, err := disk.Stat()
 	var rows []row
 	if err == nil {
@@ -155,6 +154,7 @@ func (s *Store) loadPack(number uint32) error {
 		disk.Close()
 		return err
 	}
+	f.noteSealed(rows)
 	f.synced = f.size // or it would have had no table
 	s.mu.Lock()
 	s.files[number] = f
@@ -235,12 +235,16 @@ func (s *Store) syncDir(dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-// update is index.update, keeping the count and the sums.
+// update is index.update, keeping the counts and the sums.
 func (s *Store) update(h format.Hash, change func(*place, *tick)) entry {
 	return s.index.update(h, func(at *place, used *tick) {
-		had := at.pack != 0
-		change(at, used)
-		if has := at.pack != 0; has && !had {
+		was := at.pack
+		if change(at, used); at.pack == was {
+			return
+		}
+		s.countIndexed(was, -1)
+		s.countIndexed(at.pack, 1)
+		if had, has := was != 0, at.pack != 0; has && !had {
 			s.count.Add(1)
 			s.sums.add(h, 1)
 		} else if had && !has {
@@ -248,6 +252,15 @@ func (s *Store) update(h format.Hash, change func(*place, *tick)) entry {
 			s.sums.add(h, -1)
 		}
 	})
+}
+
+func (s *Store) countIndexed(number uint32, change int64) {
+	if number == 0 {
+		return
+	}
+	if f := s.file(number); f != nil {
+		f.indexed.Add(change)
+	}
 }
 
 // move points h at another place, or nowhere, unless it has moved meanwhile.

@@ -28,6 +28,9 @@ func (s *Store) Wipe(ctx context.Context, pace func(context.Context, int) error)
 }
 
 func (s *Store) wipe(ctx context.Context, f *file, pace func(context.Context, int) error) error {
+	if _, ok := f.allInUse(); ok {
+		return nil
+	}
 	isDropped := func(r row) bool { return !s.Has(r.hash) }
 	rows, err := s.rows(f)
 	if err != nil || !slices.ContainsFunc(rows, isDropped) {
@@ -74,5 +77,6 @@ func (s *Store) overwrite(f *file, kept, dropped []row) error {
 		return err
 	}
 	s.writeTable(f.number, kept)
+	f.noteSealed(kept)
 	return nil
 }

@@ -2,14 +2,21 @@ package pack
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 func dropAll(s *Store, blocks []Block) {
@@ -71,5 +78,37 @@ func TestWipedBlocksCountAsGarbage(t *testing.T) {
 	}
 	if _, size := s.Usage(); size != 7*(headerSize+3000) || lost(t, s, blocks[3:]) > 0 {
 		t.Errorf("seven blocks take %d bytes, or one is lost", size)
+	}
+}
+
+// A sweep that has found no garbage must not cost a lookup for every block.
+func TestPacksWithNoGarbageAreNotListed(t *testing.T) {
+	var tablesRead atomic.Int64
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".table") {
+			tablesRead.Add(1)
+		}
+		return nil
+	}))
+	s := fx.Must(Open(fs, "/blocks"))
+	for i := range byte(10) {
+		fx.Must(0, s.Put([]Block{{Hash: format.BlockHash([]byte{i}), Data: []byte{i}}}))
+	}
+	fx.Must(0, s.Close())
+	s = fx.Must(Open(fs, "/blocks"))
+	defer s.Close()
+	lists := func() bool {
+		before, free := tablesRead.Load(), func(context.Context, int) error { return nil }
+		fx.Must(0, errors.Join(s.Compact(t.Context(), free), s.Wipe(t.Context(), free)))
+		return tablesRead.Load() > before
+	}
+	if lists() {
+		t.Error("a pack was listed after a start")
+	}
+	if s.Drop(format.BlockHash([]byte{0}), time.Now().Add(time.Hour)); !lists() {
+		t.Error("a pack with garbage was not listed")
+	}
+	if lists() {
+		t.Error("a pack was listed again after its garbage had been wiped")
 	}
 }

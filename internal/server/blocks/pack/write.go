@@ -202,9 +202,7 @@ func (s *Store) retire(l *lane) {
 			return
 		}
 		s.writeTable(f.number, f.rows)
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.rows, f.sealed = nil, true
+		f.noteSealed(f.rows)
 	})
 }
 
