@@ -268,8 +268,8 @@ func (n *node) noteSize(size int64) {
 // promised nothing newer, so this neither waits long nor fails. It reports whether n has moved.
 func (sv *saver) followAppends(ctx context.Context, n *node) (moved bool) {
 	moved = sv.follows(ctx, n, true)
-	sv.mu.Lock()
-	defer sv.mu.Unlock()
+	sv.lockFile(n)
+	defer sv.unlockFile(n)
 	n.grew = n.grew || n.extended
 	return moved
 }
@@ -277,12 +277,12 @@ func (sv *saver) followAppends(ctx context.Context, n *node) (moved bool) {
 // follows is followAppends. Unless a program has asked, only appends are followed, and only for a reader:
 // n becomes a log when one has seen them.
 func (sv *saver) follows(ctx context.Context, n *node, asked bool) (moved bool) {
-	sv.mu.Lock()
+	sv.lockFile(n)
 	isWanted := func() bool { return asked || n.readers > 0 }
 	isBlank := n.isNew && n.info.Size == 0 && !n.refused
 	due := n.opens > 0 && isWanted() && (n.draft == nil || isBlank) && !n.gone && time.Since(n.checked) >= followInterval
 	if !due {
-		sv.mu.Unlock()
+		sv.unlockFile(n)
 		return false
 	}
 	if asked {
@@ -290,7 +290,7 @@ func (sv *saver) follows(ctx context.Context, n *node, asked bool) (moved bool) 
 	}
 	old := n.info
 	isLog := n.grew && asked
-	sv.mu.Unlock()
+	sv.unlockFile(n)
 
 	ctx, cancel := context.WithTimeout(ctx, briefWait)
 	defer cancel()

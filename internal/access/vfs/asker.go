@@ -75,9 +75,9 @@ func (n *node) noteAsker(found *finding) {
 	n.askers = append(n.askers, a)
 }
 
-// wasJustGivenTo reports whether a thread may have looked n up, and has made no request of it since. n may be nil. The caller holds mu.
+// wasJustGivenTo reports whether a thread may have looked n up, and has made no request of it since. The caller holds mu.
 func (n *node) wasJustGivenTo(thread proc.Thread) bool {
-	return n != nil && slices.ContainsFunc(n.askers, func(a asker) bool {
+	return slices.ContainsFunc(n.askers, func(a asker) bool {
 		return a.thread == thread && (thread != 0 || time.Since(a.at) < hiddenAskTime)
 	})
 }

@@ -85,9 +85,12 @@ func (n *node) inode() uint64 {
 }
 
 func (f *FS) GetAttr(in *HandleRequest, out *Attr) syscall.Errno {
-	f.mu.Lock()
-	isByName := in.Handle == 0 && f.table.nodes[in.Node].wasJustGivenTo(proc.Thread(in.PID))
-	f.mu.Unlock()
+	var isByName bool
+	if n := f.table.node(in.Node); n != nil && in.Handle == 0 {
+		f.lockFile(n)
+		isByName = n.wasJustGivenTo(proc.Thread(in.PID))
+		f.unlockFile(n)
+	}
 	return f.serve(forAttributes, &in.Request, func(ctx context.Context, n *node) error {
 		if err := f.versions.refresh(ctx, n); err != nil {
 			return err

@@ -69,8 +69,7 @@ func (vs *versions) newCut(ctx context.Context, n *node, size uint64) (c cut, er
 // has yielded, it must not land in another machine's version. One beyond the cut may as well go on from
 // that version, which must not turn into zeros. The caller holds n's lock.
 func (vs *versions) resumeCut(n *node, handle uint64, offset int64) error {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
+	defer vs.lockFileIf(n, func() bool { return n.yielded == nil }).unlock()
 	y := n.yielded
 	if y == nil || !slices.Contains(y.handles, handle) {
 		return nil

@@ -34,8 +34,8 @@ type lockTable struct {
 
 // heldLocks returns the locks that hold between machines, lost or not, oldest first.
 func (lt *lockTable) heldLocks() (locks []*fileLock) {
-	lt.mu.Lock()
-	defer lt.mu.Unlock()
+	lt.mu.RLock()
+	defer lt.mu.RUnlock()
 	for _, l := range lt.locks {
 		if len(l.ranges) > 0 && !l.local {
 			locks = append(locks, l)

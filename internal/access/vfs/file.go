@@ -151,8 +151,7 @@ type read struct {
 
 // beginRead returns the version to read, or nil if that is n's draft. The caller holds n's lock.
 func (ed *editor) beginRead(n *node, r read) *client.File {
-	ed.mu.Lock()
-	defer ed.mu.Unlock()
+	defer ed.lockFileIf(n, func() bool { return n.draft != nil || n.file != nil }).unlock()
 	n.hasPages = true
 	n.kernelSize.include(n.info.Size) // A short read tells it.
 	if y := n.yielded; y != nil && slices.Contains(y.handles, r.handle) {
@@ -174,9 +173,9 @@ func (ed *editor) beginSettledRead(ctx context.Context, n *node, r read) (*clien
 	if err := n.lock.lock(ctx); err != nil {
 		return nil, err
 	}
-	ed.mu.Lock()
+	ed.lockFile(n)
 	mayMove := ed.pages.hidesEnd(n) && r.End > n.draft.kept
-	ed.mu.Unlock()
+	ed.unlockFile(n)
 	if !mayMove {
 		defer n.lock.unlock()
 		return ed.beginRead(n, r), nil
@@ -223,8 +222,8 @@ func (f *FS) Read(in *ReadRequest, buf []byte) (size int, status syscall.Errno) 
 
 // looksForMore reports whether a read that bypasses the pages stands in for the kernel's request for n's size.
 func (ed *editor) looksForMore(n *node, r read) bool {
-	ed.mu.Lock()
-	defer ed.mu.Unlock()
+	ed.lockFile(n)
+	defer ed.unlockFile(n)
 	h := ed.table.handles[r.handle]
 	if h.writes {
 		return h.direct && r.Start >= n.info.Size
@@ -348,12 +347,12 @@ func extentOf(in *WriteRequest) client.Extent {
 // mayBeCached reports whether programs may be able to read a write's bytes from the kernel's
 // pages. It has copied them there first, but shows a page only if it knows all of it.
 func (pc *pageCache) mayBeCached(in *WriteRequest) bool {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
-	h, open := pc.table.handles[in.Handle]
-	if !open || h.direct {
+	h := pc.table.handle(in.Handle)
+	if h.node == nil || h.direct {
 		return false
 	}
+	pc.lockFile(h.node)
+	defer pc.unlockFile(h.node)
 	return h.node.hasPages || int64(in.Size) >= pageSize
 }
 
@@ -408,7 +407,7 @@ func (ed *editor) write(ctx context.Context, n *node, in *WriteRequest, data []b
 		if appends {
 			offset = d.size // The kernel may have an old size.
 		}
-		ed.mu.Lock()
+		ed.lockFile(n)
 		if direct {
 			n.noteDirectWrite(client.Extent{Start: offset, End: offset + int64(len(data))})
 		} else {
@@ -420,7 +419,7 @@ func (ed *editor) write(ctx context.Context, n *node, in *WriteRequest, data []b
 		if offset != int64(in.Offset) {
 			n.markPagesStale()
 		}
-		ed.mu.Unlock()
+		ed.unlockFile(n)
 		if err := d.write(data, offset); err != nil {
 			return err
 		}
@@ -464,9 +463,9 @@ func (ed *editor) writePages(ctx context.Context, n *node, data []byte, offset i
 // checkPlace fails a write at an offset that would replace what another machine has saved
 // unknown to the writer. The caller holds n's lock.
 func (ed *editor) checkPlace(n *node, in *WriteRequest, placed placement) error {
-	ed.mu.Lock()
+	ed.lockFile(n)
 	misplaced := placed != placedExactly && n.isAtFormerEnd(in)
-	ed.mu.Unlock()
+	ed.unlockFile(n)
 	if misplaced {
 		return syscall.ESTALE
 	}
@@ -534,20 +533,20 @@ func callerIf(unprivileged bool, c Caller) *Caller {
 // edit changes n's draft, and starts one if need be. An unprivileged writer
 // drops the file's privileges. The caller holds n's lock.
 func (ed *editor) edit(ctx context.Context, n *node, unprivileged *Caller, change func(*draft) error) error {
-	ed.mu.Lock()
+	held := ed.lockFileIf(n, func() bool { return n.draft != nil })
 	if ed.table.stopping {
-		ed.mu.Unlock()
+		held.unlock()
 		return syscall.ENOTCONN
 	}
 	if ed.table.continuesDropped(n, authorOf(ctx)) {
-		ed.mu.Unlock()
+		held.unlock()
 		return errDropped
 	}
 	if n.draft == nil {
 		n.begin(ed.versions.newDraft(n))
 	}
 	info := n.info
-	ed.mu.Unlock()
+	held.unlock()
 	err := change(n.draft)
 	now := time.Now()
 	attr := client.Attr{ModTime: &now}
@@ -557,8 +556,7 @@ func (ed *editor) edit(ctx context.Context, n *node, unprivileged *Caller, chang
 		}
 	}
 
-	ed.mu.Lock()
-	defer ed.mu.Unlock()
+	defer ed.lockFileIf(n, func() bool { return ed.locks.knowsAuthor(n, authorOf(ctx)) }).unlock()
 	n.setLater(attr)
 	n.draft.isDated = false
 	ed.locks.noteAuthor(ctx, n)

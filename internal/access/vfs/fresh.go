@@ -151,8 +151,8 @@ func (vs *versions) refresh(ctx context.Context, n *node) error {
 
 // isOpen reports whether n is an open file.
 func (nt *nodeTable) isOpen(n *node) bool {
-	nt.mu.Lock()
-	defer nt.mu.Unlock()
+	nt.lockFile(n)
+	defer nt.unlockFile(n)
 	return n.isOpen()
 }
 

@@ -74,8 +74,8 @@ type Options struct {
 
 // shared is what all parts of a file system have in common.
 //
-// Locks are taken in this order: a node's, its family's, the gate, the snapshot's, mu, the queue's. Only the
-// first three are held while waiting for servers, and they can be given up on.
+// Locks are taken in this order: a node's, its family's, the gate, the snapshot's, mu, a node's mu, the queue's. Only the
+// first three are held while waiting for servers, and they can be given up on. mutex.go says when a node's mu can stand in for mu.
 type shared struct {
 	Options
 	client  *client.Client
@@ -83,7 +83,7 @@ type shared struct {
 	owner   Caller          // who mounted
 	conn    Kernel
 	scratch *scratch
-	mu      sync.Mutex
+	mu      sync.RWMutex
 }
 
 // An FS answers a kernel's requests. Each of its parts uses only those that come before it.
@@ -100,9 +100,9 @@ type FS struct {
 	editor   *editor
 	names    *namespace
 
-	space spaceCache
-	stop  func()
-	// These are guarded by mu.
+	space    spaceCache
+	stop     func()
+	callsMu  sync.Mutex         // guards the rest
 	calls    map[*call]struct{} // under way, and not watched yet
 	watching bool
 }

@@ -124,8 +124,8 @@ func (nt *nodeTable) savesAtClose(id uint64) bool {
 }
 
 func (nt *nodeTable) handle(id uint64) handle {
-	nt.mu.Lock()
-	defer nt.mu.Unlock()
+	nt.mu.RLock()
+	defer nt.mu.RUnlock()
 	return nt.handles[id]
 }
 

@@ -99,7 +99,7 @@ func (pc *pageCache) endPreview(n *node) {
 // endPreviewFor comes before a change. The program that has emptied n goes on as if nobody
 // had looked, unless it writes at the end that was shown. Any other goes on from what it was shown. The caller holds n's lock.
 func (vs *versions) endPreviewFor(n *node, by author, kind changeKind) {
-	vs.mu.Lock()
+	held := vs.lockFileIf(n, func() bool { return n.yielded == nil })
 	d, y := n.draft, n.yielded
 	isAtShownEnd := kind.offset > 0 && kind.offset == n.info.Size
 	if y != nil && y.isPreview && !y.wasRead && d == nil && kind.positioned && slices.Contains(y.handles, by.handle) {
@@ -109,7 +109,7 @@ func (vs *versions) endPreviewFor(n *node, by author, kind changeKind) {
 			vs.cutAgain(n)
 		}
 	}
-	vs.mu.Unlock()
+	held.unlock()
 	if d != nil && d.previewOf != nil {
 		if kind.positioned && !isAtShownEnd && slices.Contains(d.handles, by.handle) {
 			vs.pages.endPreview(n)
@@ -121,8 +121,8 @@ func (vs *versions) endPreviewFor(n *node, by author, kind changeKind) {
 
 // showDraftSize has n take the size of a draft that has been cut behind the kernel's back. The caller holds n's lock.
 func (pc *pageCache) showDraftSize(n *node) {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
+	pc.lockFile(n)
+	defer pc.unlockFile(n)
 	if d := n.draft; d != nil && d.size < n.info.Size {
 		n.noteSize(d.size)
 		n.info.Size = d.size

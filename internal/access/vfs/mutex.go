@@ -25,3 +25,46 @@ func (m mutex) lock(ctx context.Context) error {
 }
 
 func (m mutex) unlock() { <-m }
+
+// Whoever holds mu may use all nodes and tables. The reads and writes of open files only share it, and take their node's own mu,
+// so that those of different files run side by side. Such a caller may
+//
+//   - read and change its node's fields, but not change the node's path, or its family;
+//   - read the tables, and the paths of other nodes, but nothing else of those.
+//
+// A function whose "caller holds mu", and that keeps to this, can be called either way. See journal/a-lock-for-each-file.md.
+
+func (s *shared) lockFile(n *node) {
+	s.mu.RLock()
+	n.mu.Lock()
+}
+
+func (s *shared) unlockFile(n *node) {
+	n.mu.Unlock()
+	s.mu.RUnlock()
+}
+
+// A hold is on one file, or on all of mu if that is nil.
+type hold struct {
+	shared *shared
+	file   *node
+}
+
+// lockFileIf is lockFile if isEnough then reports true, and otherwise takes all of mu.
+func (s *shared) lockFileIf(n *node, isEnough func() bool) hold {
+	s.lockFile(n)
+	if isEnough() {
+		return hold{s, n}
+	}
+	s.unlockFile(n)
+	s.mu.Lock()
+	return hold{shared: s}
+}
+
+func (h hold) unlock() {
+	if h.file != nil {
+		h.shared.unlockFile(h.file)
+	} else {
+		h.shared.mu.Unlock()
+	}
+}

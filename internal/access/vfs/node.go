@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -36,7 +37,8 @@ type node struct {
 	splitsCall  bool         // the save under way may fall between two parts of an append
 	endLock     *client.Lock // is held until that append is saved whole: see parts.go
 
-	// The rest is guarded by mu.
+	// The rest is guarded by the file system's mu, or by a share of that and this one: see mutex.go.
+	mu sync.Mutex
 	place
 	family        *family     // nil for a directory
 	number        uint64      // the inode number that it has shown since it was saved, or 0
@@ -192,15 +194,22 @@ func (n *node) detach() {
 	}
 }
 
+// node returns the one with a number, or nil.
+func (nt *nodeTable) node(id uint64) *node {
+	nt.mu.RLock()
+	defer nt.mu.RUnlock()
+	return nt.nodes[id]
+}
+
 func (nt *nodeTable) infoOf(n *node) client.Info {
-	nt.mu.Lock()
-	defer nt.mu.Unlock()
+	nt.lockFile(n)
+	defer nt.unlockFile(n)
 	return n.info
 }
 
 func (nt *nodeTable) pathOf(n *node) string {
-	nt.mu.Lock()
-	defer nt.mu.Unlock()
+	nt.mu.RLock()
+	defer nt.mu.RUnlock()
 	return n.path()
 }
 

@@ -47,12 +47,12 @@ func (p *pageState) noteFilled(e client.Extent) {
 
 // notePageRequest counts a request that fills pages or writes them out, until done is called.
 func (pc *pageCache) notePageRequest(n *node) (done func()) {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
+	pc.lockFile(n)
+	defer pc.unlockFile(n)
 	n.pages.requests++
 	return func() {
-		pc.mu.Lock()
-		defer pc.mu.Unlock()
+		pc.lockFile(n)
+		defer pc.unlockFile(n)
 		n.pages.requests--
 	}
 }
@@ -134,13 +134,13 @@ func (pc *pageCache) freshPages(ctx context.Context, n *node) error {
 // when the kernel has no stale pages of n. If nobody has n open, its next open drops them.
 func (pc *pageCache) withFreshPages(ctx context.Context, n *node, show func()) error {
 	for {
-		pc.mu.Lock()
+		pc.lockFile(n)
 		fresh := n.pagesDropped >= n.pagesMarked || n.opens == 0
 		if fresh {
 			pc.withholdSize(n)
 			show()
 		}
-		pc.mu.Unlock()
+		pc.unlockFile(n)
 		if fresh {
 			return nil
 		}

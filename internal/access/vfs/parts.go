@@ -73,8 +73,8 @@ func (n *node) noteBetweenCalls() {
 
 // noteCallEnded comes with a request for which the kernel has locked n's inode.
 func (sv *saver) noteCallEnded(n *node) {
-	sv.mu.Lock()
-	defer sv.mu.Unlock()
+	sv.lockFile(n)
+	defer sv.unlockFile(n)
 	if n.lastCall == callMayContinue {
 		n.lastCall = callEnded
 	}

@@ -43,7 +43,7 @@ type call struct {
 func (f *FS) watch() {
 	for more := true; more; {
 		time.Sleep(signalPoll)
-		f.mu.Lock()
+		f.callsMu.Lock()
 		for c := range f.calls {
 			go func() {
 				awaitStop(c.ctx, c.interrupt, c.pid, false)
@@ -53,7 +53,7 @@ func (f *FS) watch() {
 		more = len(f.calls) > 0
 		clear(f.calls)
 		f.watching = more
-		f.mu.Unlock()
+		f.callsMu.Unlock()
 	}
 }
 
@@ -62,26 +62,22 @@ func (f *FS) serve(kind callKind, h *Request, op func(context.Context, *node) er
 	ctx, cancel := context.WithCancel(f.life)
 	defer cancel()
 	c := &call{ctx: ctx, cancel: cancel, interrupt: h.Interrupt, pid: h.PID}
-	f.mu.Lock()
-	n := f.table.nodes[h.Node]
-	isStale := n == nil || f.table.refusesAsStranded(n, kind) || n.hasMisled(proc.Thread(h.PID))
-	if n != nil {
-		f.table.noteUse(n, proc.Thread(h.PID))
+	n := f.table.node(h.Node)
+	if n == nil || !f.table.begin(n, kind, proc.Thread(h.PID)) {
+		return syscall.ESTALE
 	}
+	f.callsMu.Lock()
 	f.calls[c] = struct{}{}
 	if !f.watching {
 		f.watching = true
 		go f.watch()
 	}
-	f.mu.Unlock()
+	f.callsMu.Unlock()
 	defer func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
+		f.callsMu.Lock()
+		defer f.callsMu.Unlock()
 		delete(f.calls, c)
 	}()
-	if isStale {
-		return syscall.ESTALE
-	}
 	err := op(ctx, n)
 	if ctx.Err() != nil && (err == syscall.EINTR || errors.Is(err, client.ErrNoAnswer) || errors.Is(err, ctx.Err())) {
 		return f.interrupted()
@@ -91,6 +87,13 @@ func (f *FS) serve(kind callKind, h *Request, op func(context.Context, *node) er
 		f.table.noteOpen(n, proc.Thread(h.PID), status, err)
 	}
 	return status
+}
+
+// begin notes a thread's request of n, and reports whether it may be served.
+func (nt *nodeTable) begin(n *node, kind callKind, thread proc.Thread) bool {
+	defer nt.lockFileIf(n, func() bool { return nt.isAlone(n) }).unlock()
+	defer nt.noteUse(n, thread)
+	return !nt.refusesAsStranded(n, kind) && !n.hasMisled(thread)
 }
 
 // interrupted says why a call's context has ended. EINTR is only for a caller

@@ -32,8 +32,8 @@ type shrinkage struct {
 }
 
 func (pc *pageCache) mayBePadded(n *node) bool {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
+	pc.lockFile(n)
+	defer pc.unlockFile(n)
 	return n.shrinkage.shown < n.shrinkage.count
 }
 
@@ -95,8 +95,8 @@ func (pc *pageCache) noteCut(n *node, thread uint32, c cut) {
 
 // noteReturn records that a thread has made a further request, so that any truncation of its own has returned.
 func (pc *pageCache) noteReturn(n *node, thread uint32) {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
+	pc.lockFile(n)
+	defer pc.unlockFile(n)
 	if thread != 0 && n.shrinkage.cutter == thread {
 		n.shrinkage.cutsShown = n.shrinkage.cuts
 	}

@@ -93,6 +93,12 @@ func (nt *nodeTable) nodesOf(info *client.Info) (nodes []*node) {
 	return nodes
 }
 
+// isAlone reports whether no other node can be of n's entry, without a look at any. The caller holds mu.
+func (nt *nodeTable) isAlone(n *node) bool {
+	isOther := func(other *node) bool { return other != n }
+	return !slices.ContainsFunc(nt.byID[n.info.ID], isOther) && !slices.ContainsFunc(nt.byChosen[meta.NumberIn(&n.info, meta.InodeXattr)], isOther)
+}
+
 // buryAll marks the nodes of an entry that has lost its last name. The caller holds mu.
 func (nt *nodeTable) buryAll(n *node) {
 	for _, buried := range append(nt.siblings(n), n) {
@@ -114,9 +120,9 @@ func (nt *nodeTable) siblings(n *node) []*node {
 // they were made. If an earlier one cannot be saved now, the change fails, or that one
 // would undo it later. The caller holds no lock.
 func (sv *saver) saveSiblings(ctx context.Context, n *node) error {
-	sv.mu.Lock()
+	held := sv.lockFileIf(n, func() bool { return sv.table.isAlone(n) })
 	written := slices.DeleteFunc(sv.table.siblings(n), func(s *node) bool { return s.draft == nil })
-	sv.mu.Unlock()
+	held.unlock()
 	for _, sibling := range written {
 		settle := sv.saveToTheEnd
 		if sv.table.isRefused(sibling) {

@@ -137,12 +137,12 @@ func (pc *pageCache) placeWrite(n *node, in *WriteRequest) (placement, error) {
 	}
 	offset := int64(in.Offset)
 	hasFlag := in.Flags&syscall.O_APPEND != 0
-	pc.mu.Lock()
+	pc.lockFile(n)
 	mayBeEnd := offset == n.info.Size || n.kernelSize.allow(offset)
 	// Writes that fill a new file or go on with a rewrite are most of all, and either answer puts them in the same place.
 	extendsOwnWrites := n.state == editing && offset == n.info.Size && n.info.Size > 0
 	isAnEnd := offset == n.info.Size || n.kernelSize.mayHave(offset)
-	pc.mu.Unlock()
+	pc.unlockFile(n)
 	if !mayBeEnd || extendsOwnWrites && !hasFlag {
 		return placedAtOffset, nil
 	}
@@ -237,11 +237,13 @@ type failedWrite struct {
 
 // noteWrite records how a write that did not come from a mapping has ended.
 func (pc *pageCache) noteWrite(in *WriteRequest, status syscall.Errno) {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
-	n := pc.table.nodes[in.Node]
+	n := pc.table.node(in.Node)
+	if n == nil {
+		return
+	}
+	pc.lockFile(n)
+	defer pc.unlockFile(n)
 	switch {
-	case n == nil:
 	case status == 0:
 		n.kernelSize.emptiers = deleteItem(n.kernelSize.emptiers, in.Handle) // Its open has returned.
 		n.kernelSize.raise(int64(in.Offset) + int64(in.Size))

@@ -70,8 +70,8 @@ func (pc *pageCache) hideFromNewReader(n *node) {
 
 // exposesEnd reports whether a write that came through n's pages may show there, though it is to be hidden.
 func (pc *pageCache) exposesEnd(n *node, written client.Extent) bool {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
+	pc.lockFile(n)
+	defer pc.unlockFile(n)
 	return n.pages.filledTo > pageStart(written.Start) && pc.hidesEnd(n)
 }
 

@@ -107,7 +107,7 @@ func (lt *lockTable) noteAuthor(ctx context.Context, n *node) {
 		lt.table.underLocks[n] = struct{}{}
 	}
 	for _, id := range lt.table.handlesOf(n, by) {
-		if h, open := lt.table.handles[id]; open {
+		if h, open := lt.table.handles[id]; open && !h.hasWritten {
 			h.hasWritten = true
 			lt.table.handles[id] = h
 		}
@@ -117,6 +117,12 @@ func (lt *lockTable) noteAuthor(ctx context.Context, n *node) {
 			delete(n.dropped, id) // It has heard of its loss, and is starting again.
 		}
 	}
+}
+
+// knowsAuthor reports whether noteAuthor would change no table. The caller holds n's lock and mu.
+func (lt *lockTable) knowsAuthor(n *node, by author) bool {
+	hasLocks := len(lt.locks) > 0 || len(by.locks) > 0 || len(n.draft.fences) > 0 || n.draft.locked
+	return !hasLocks && lt.table.handles[by.handle].hasWritten
 }
 
 // handlesOf returns the handles of n through which a change may have come. The caller holds mu.
@@ -196,8 +202,8 @@ func (sv *saver) admitted(ctx context.Context, n *node, kind changeKind, do func
 // restartIfDoomed empties a new file whose writes were dropped, so that the next change
 // creates it. The caller holds n's lock.
 func (sv *saver) restartIfDoomed(n *node, by author) {
-	sv.mu.Lock()
-	defer sv.mu.Unlock()
+	sv.lockFile(n)
+	defer sv.unlockFile(n)
 	if n.draft == nil || !n.draft.doomed || sv.table.continuesDropped(n, by) {
 		return
 	}
@@ -384,8 +390,8 @@ func (n *node) noteTold(handle uint64) {
 // mayJoin reports whether a change may go into n's draft. A draft that is merged with a newer version moves all of its
 // bytes to the end, or none. So appends share one only with a rewrite, which must not be saved early. The caller holds n's lock.
 func (vs *versions) mayJoin(n *node, kind changeKind) bool {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
+	vs.lockFile(n)
+	defer vs.unlockFile(n)
 	switch d := n.draft; {
 	case kind.appends && n.endLock != nil && n.lastCall == callAwaitsSave:
 		return false
