@@ -13,6 +13,7 @@
 #   fuse, fuse1s        a loopback with no server, which caches nothing, or for a second
 #   local               the disk itself
 # PARTS chooses the rows, and any part can run alone: see the functions part_*.
+# TREE is a folder to use in place of the sources of net/http, for the parts that compile nothing.
 # FORKGUARD is the program to measure, if not this checkout's.
 #
 # Run it as root, with 15 GB free under TMPDIR. The parts "npm" and "node" fetch
@@ -62,14 +63,18 @@ make_tree() {
   root=$(go -C "$repo" env GOROOT)
   for kind in GoFiles SFiles HFiles; do sources+="{{range .$kind}}{{println (print \$.Dir \"/\" .)}}{{end}}"; done
   mkdir tree
-  {
-    CGO_ENABLED=0 go -C "$repo" list -deps -f "$sources" net/http
-    printf '%s\n' "$root"/{VERSION,go.env,src/go.mod,src/vendor/modules.txt} "$root"/src/runtime/cgo/*.h
-  } | sed -n "s,^$root/,,p" | tar -C "$root" -cT- | tar -C tree -x
+  if [ -n "${TREE:-}" ]; then
+    cp -r "$TREE" tree/src
+  else
+    {
+      CGO_ENABLED=0 go -C "$repo" list -deps -f "$sources" net/http
+      printf '%s\n' "$root"/{VERSION,go.env,src/go.mod,src/vendor/modules.txt} "$root"/src/runtime/cgo/*.h
+    } | sed -n "s,^$root/,,p" | tar -C "$root" -cT- | tar -C tree -x
+  fi
   ln -s "$root/pkg" tree/pkg
   chmod -R u+w tree
   "${git[@]}" init -qb main
-  "${git[@]}" add .
+  "${git[@]}" add -f .
   "${git[@]}" commit -qm tree
   "${git[@]}" checkout -qb edited
   find tree/src -name '*.go' | sort | awk 'NR % 3 == 0' | xargs sed -i '$a// edited'
