@@ -187,6 +187,10 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [locks-that-are-kept](locks-that-are-kept.md): a busy lock takes its whole file until another owner asks.
 - [splitting-the-mount](splitting-the-mount.md): a file system that knows no FUSE, in ten parts.
 - [what-bounds-a-default-mount](what-bounds-a-default-mount.md): why no update can go, and where the time of each does.
+- [a-lock-for-each-file](a-lock-for-each-file.md): a file's named states, and how its own lock doubles parallel writes.
+- [what-a-request-costs](what-a-request-costs.md): the mount beside MooseFS; wake-ups, lent attributes, and gathering deferred changes.
+- [many-open-files](many-open-files.md): watching them by their directories' hashes, and listing only the start of a directory.
+- [edits-in-the-log](edits-in-the-log.md): a small edit of a large file no longer waits for the store.
 - [write-back-that-others-can-rely-on](write-back-that-others-can-rely-on.md): readers recall the lease, and a tag spares the log its sync.
 - [names-in-the-kernel](names-in-the-kernel.md): directories under `--stale`, and why not by default.
 - [outsiders-only-read](outsiders-only-read.md): callers from outside the mount's PID namespace.

@@ -14,6 +14,7 @@ A lookup does not say whether it is for the last name of a path, and a name that
 | under `--stale` | |
 | --- | --- |
 | Files' names and attributes | `stat` would ask nothing, so an alarm would not fail it, and a change could go to a replaced file. Both are promised under `--stale`. Not built |
+| **A closed file's attributes, for 10 ms, but not its name** | [Added later](what-a-request-costs.md). Each call with a path still makes a fresh lookup |
 | **Directories, for 10 ms, where a lease confirms them** | Chosen. That now includes a directory which a view has given, if the lease shows the same one |
 
 A warm `git status` of 198 files under `--stale 1s` made 1,721 requests at `2f4f95cf`, and makes 737 (the mount's count of writes, three times each, within 1%).

@@ -1,6 +1,6 @@
 # Splitting the mount
 
-Date: 2027-01-10. Status: current, and not finished.
+Date: 2027-01-10. Status: current.
 
 **Problem.** `mount.fileSystem` had 409 methods and spoke FUSE throughout. The command line imported the mount only to replay deferred changes, and no test of its rules could run without FUSE's types.
 
@@ -16,8 +16,8 @@ a script listed each call that went upwards, and single methods moved until ther
 `vfs` has ten parts and `FS`, of which the largest has about 55 methods. `mount` only translates. `writeback`, `meta`, `source`, `holders` and `sys/proc` are packages.
 A `merge` gets the facts about its node as fields, and takes no lock.
 
+A file's [named states and its own lock](a-lock-for-each-file.md) came later.
+
 **Not done.**
 
-- An open file's state is still a set of flags. `refused`, `appended` and `isNew` occur in most combinations, so five named states do not cover them without a change of behaviour.
-- One mutex still guards all nodes' fields. It is never held while waiting, and a node's own lock guards its bytes. Nobody has measured it as a bottleneck.
 - `TestContentsAgainstAModel` still needs a kernel, since the kernel's sizes and pages are a part of what it checks. `TestTurnsAgainstAModel` needs none.

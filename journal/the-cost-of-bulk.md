@@ -72,7 +72,5 @@ The first version of that waited for a second dead node once for each block, sin
 
 ## What stands in the way
 
-- A mount looks at the end of each file that is open for reading, for the sake of `sendfile`. With 6,000 open that takes half a core. It could skip a file while its lease lasts, if the device's own saves were told to it.
-- A mount lists and sorts all of a directory for its first name. Reading it page by page needs a view that lasts while the directory is open.
 - `put -r` sends one update at a time. [`get -r` has its own entry](fetching-a-tree.md).
 - `put` of a large file is still at 1.6 times its floor.

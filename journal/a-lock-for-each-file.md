@@ -1,0 +1,32 @@
+# A lock for each file, and its states
+
+Date: 2027-01-10. Status: current.
+
+**Problem.** One mutex guarded all nodes, and a write, a read and an `fstat` took it about 35 times between them.
+
+**Our first guess was wrong.** We took it for no bottleneck: it is never held while waiting, and a profile of 16 writers on a busy machine gave it 4%. But a benchmark without a kernel did not get faster with threads,
+and stopped at about the rate that 16 writers reach through one.
+
+| option | |
+| --- | --- |
+| Each node's fields under its own mutex alone | All 285 sections would need a new argument. Many look at siblings, at a parent or at the table of locks in the same step. Not built |
+| Sixteen mutexes by node, of which a section that spans files takes all | Lookups are such sections, and each would take sixteen contended locks a dozen times. Not built |
+| **The one mutex can be shared, together with a node's own** | Chosen. A section that is left as it was still excludes everybody, so only the 30 on the way of reads and writes needed an argument |
+
+Three runs in turn on a quiet machine of 32 cores, with and without this change alone. Each process writes 1,000 bytes again and again to a file of its own.
+
+| | one mutex | a lock for each file |
+| --- | ---: | ---: |
+| writes a second, 16 processes | 84,000 to 87,000 | 144,000 to 171,000 |
+| the same, one process | 26,000 to 31,000 | 23,000 to 31,000 |
+| warm `git status`, seconds | 0.37 to 0.42 | 0.38 to 0.48 |
+| `BenchmarkOpenFilesSideBySide`, µs with 1, 4 and 16 threads (one run) | 6.7, 8.1, 9.1 | 4.5, 3.1, 5.6 |
+
+**What stands in the way.** The benchmark still does not scale. Each section counts itself in one shared word, and each request registers with the mount's context and its list of calls.
+While any program on the mount holds a lock, a write takes the whole mutex once, to be listed under that. Lookups take it as before.
+
+## States
+
+The last attempt found that the flags occur in most combinations. That was because they answer two questions. What becomes of the unsaved bytes if another machine saves first is one of
+five states: `clean`, `editing`, `extending`, `appending` and `stuck`. Whether a save has been refused is apart from that, as is whether the file is new.
+`state.go` has every change of state, and all that ends with a draft is one struct, which is cleared as a whole. Before, one flag outlived its draft.
