@@ -33,6 +33,23 @@ The ranges overlap in the first three rows, so only SQLite's gain is shown.
 | `tar`, the kernel and the mount, with about six requests | 0.75 |
 
 A sync of the journal takes 0.27 ms there, so three in a row are 0.8 ms, and the floor is about a quarter of the time. The mount could cost nothing, and untar would still take 0.68 of the old time.
-What stands in the way is the 2.4 ms that three idle nodes need for a lone update, of which at most two syncs are a quarter. We have not split that further.
+What stands in the way is the 2.4 ms that three idle nodes need for a lone update, of which at most two syncs are a quarter.
+
+**A lone update, split further.** `bench/lone.sh` makes 500 directories, one after another. These are µs for each, from one run on the quiet machine, after [requests had become cheaper](what-a-request-costs.md).
+
+| | from signing to the answer | the save | the call |
+| --- | ---: | ---: | ---: |
+| three nodes | 1,770 | 2,200 | 2,510 |
+| on a RAM disk | 1,270 | 1,410 | 1,800 |
+| one node | 1,170 | 1,510 | 1,760 |
+| three nodes and the mount on four cores | 1,860 | 2,300 | 2,600 |
+| the same on one core, and a RAM disk | 2,070 | 2,330 | 3,070 |
+
+So the three syncs take 0.8 ms, and the kernel and the mount 0.3. The other 1.4 ms are four processes that each wake from idle, and the last row shows that they need 3 ms of CPU between them.
+In a profile of the nodes, Go's scheduler and its monitor take 37%, the log's disk 8%, TLS and sockets about 13%, and applying 6%. We found no single step to remove.
+Untar's 3,276 saves alone take 7.2 s at that price, which is all that the target allows.
+
+**Nothing else is left to remove.** A log of every request shows that untar, `git clone` and `rm -r` make 17, 24 and 9 round trips beyond the updates of their calls.
+Each exclusive `create`, `close` after a write, `mkdir`, `unlink`, `rmdir` and change of a directory's attributes is one update and three syncs in a row. Lookups, and attributes that are set on an open file, take none.
 
 SQLite has four updates left in a commit: the journal twice, the database, and the journal's removal. Each follows an `fsync` or is a removal. They take two thirds of its time.
