@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // A file grows for as long as it has a reader, since sendfile and splice never ask for a size. So the mount looks at each,
@@ -55,7 +57,7 @@ func (w *watcher) wants(n *node) bool { return n.readers > 0 && !n.executed && w
 
 // run ends when no file is left.
 func (w *watcher) run() {
-	hashes := newHashMemo(w.treeAt)
+	hashes := newHashMemo(w.fingerprintAt)
 	for pause(w.life, watchTick) == nil {
 		due, watched := w.takeDue()
 		if watched == 0 {
@@ -71,11 +73,19 @@ func (w *watcher) run() {
 	}
 }
 
+// A fingerprint tells what is at a path from anything else. Files with the same bytes, as all empty ones, differ in their IDs.
+type fingerprint struct {
+	id   uint64
+	tree [32]byte
+}
+
+func fingerprintOf(info *client.Info) fingerprint { return fingerprint{info.ID, info.Tree} }
+
 // A watchedFile is what a node showed when its look became due.
 type watchedFile struct {
-	node *node
-	path string
-	tree [32]byte
+	node  *node
+	path  string
+	shown fingerprint
 }
 
 // takeDue returns the files to look at now, and counts all.
@@ -90,14 +100,14 @@ func (w *watcher) takeDue() (due []watchedFile, watched int) {
 			delete(w.files, n)
 		case !f.due.After(now):
 			f.isLooking = true
-			due = append(due, watchedFile{n, n.path(), n.info.Tree})
+			due = append(due, watchedFile{n, n.path(), fingerprintOf(&n.info)})
 		}
 	}
 	w.isRunning = len(w.files) > 0
 	return due, len(w.files)
 }
 
-// skipUnchanged ends the looks at those files whose paths are found to hold the same bytes, and returns the others.
+// skipUnchanged ends the looks at those files whose paths are found to hold them still, unchanged, and returns the others.
 func (w *watcher) skipUnchanged(due []watchedFile, hashes *hashMemo) (others []watchedFile) {
 	ctx, cancel := context.WithTimeout(w.life, briefWait)
 	defer cancel()
@@ -107,7 +117,7 @@ func (w *watcher) skipUnchanged(due []watchedFile, hashes *hashMemo) (others []w
 	}
 	found := hashes.find(ctx, paths)
 	for _, f := range due {
-		if tree, known := found[f.path]; known && tree == f.tree {
+		if now, known := found[f.path]; known && now == f.shown {
 			w.endLook(f.node, false)
 		} else {
 			others = append(others, f)
@@ -116,9 +126,9 @@ func (w *watcher) skipUnchanged(due []watchedFile, hashes *hashMemo) (others []w
 	return others
 }
 
-func (w *watcher) treeAt(ctx context.Context, at string) ([32]byte, error) {
+func (w *watcher) fingerprintAt(ctx context.Context, at string) (fingerprint, error) {
 	info, err := w.client.Stat(ctx, at)
-	return info.Tree, err
+	return fingerprintOf(&info), err
 }
 
 func (w *watcher) look(n *node) {
@@ -138,23 +148,23 @@ func (w *watcher) endLook(n *node, grew bool) {
 
 func nextWatchPause(last time.Duration) time.Duration { return min(2*last, longestWatchPause) }
 
-// A hashMemo finds the present hashes of many paths. It reads one again only if that of its directory has changed.
+// A hashMemo finds the present fingerprints of many paths. It reads one again only if that of its directory has changed.
 type hashMemo struct {
-	read  func(ctx context.Context, at string) ([32]byte, error)
+	read  func(ctx context.Context, at string) (fingerprint, error)
 	known map[string]memoHash
 }
 
 // A memoHash is a path's, with the one that its directory had just before that was read.
-type memoHash struct{ own, above [32]byte }
+type memoHash struct{ own, above fingerprint }
 
-func newHashMemo(read func(context.Context, string) ([32]byte, error)) *hashMemo {
+func newHashMemo(read func(context.Context, string) (fingerprint, error)) *hashMemo {
 	return &hashMemo{read: read, known: map[string]memoHash{}}
 }
 
 // find leaves out the paths that it could not read. The root changes all the time, and is never read.
-func (m *hashMemo) find(ctx context.Context, paths []string) map[string][32]byte {
+func (m *hashMemo) find(ctx context.Context, paths []string) map[string]fingerprint {
 	levels := withDirectories(paths)
-	found := make(map[string][32]byte, len(paths))
+	found := make(map[string]fingerprint, len(paths))
 	for _, level := range levels {
 		var unknown []string
 		for _, at := range level {

@@ -29,11 +29,11 @@ func TestOnlyPathsInAChangedDirectoryAreReadAgain(t *testing.T) {
 	var mu sync.Mutex
 	var reads []string
 	versions := map[string]byte{}
-	memo := newHashMemo(func(_ context.Context, at string) ([32]byte, error) {
+	memo := newHashMemo(func(_ context.Context, at string) (fingerprint, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		reads = append(reads, at)
-		return [32]byte{1, versions[at]}, nil
+		return fingerprint{1, [32]byte{versions[at]}}, nil
 	})
 	files := []string{"/top", "/a/x/1", "/a/x/2", "/a/y/1", "/a/y/2"}
 	look := func(want ...string) {
@@ -44,7 +44,7 @@ func TestOnlyPathsInAChangedDirectoryAreReadAgain(t *testing.T) {
 			t.Errorf("it read %q, want %q", reads, want)
 		}
 		for _, at := range files {
-			if found[at] != [32]byte{1, versions[at]} {
+			if found[at] != (fingerprint{1, [32]byte{versions[at]}}) {
 				t.Errorf("%s has an old hash", at)
 			}
 		}
@@ -89,7 +89,10 @@ func TestOneOfManyOpenFilesGrowsUnasked(t *testing.T) {
 		isNew := func(w *watch) bool { return w.pause < longestWatchPause }
 		return !slices.ContainsFunc(slices.Collect(maps.Values(b.fs.editor.watcher.files)), isNew)
 	})
-	_, err = bob.WriteFile(t.Context(), b.fs.table.pathOf(b.file), []byte("line"))
+	at := b.fs.table.pathOf(b.file) // It is rotated first, and an empty file takes its place.
+	_, err = bob.Apply(t.Context(), client.Rename(at, at+".old"), client.Write(at, nil, client.Attr{}))
+	b.check(err)
+	_, err = bob.WriteFile(t.Context(), at+".old", []byte("line"))
 	b.check(err)
 	await("the file has grown", func() bool { return b.file.info.Size == 4 })
 }

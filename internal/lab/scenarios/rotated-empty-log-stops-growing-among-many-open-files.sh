@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Alice has twenty files open, and an empty log. Bob rotates the log, puts an empty one in its place, and appends to the old one.
 # Her descriptor must grow for sendfile too. CONTROL=1: she has only the log open.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 as alice mkdir /d || exit 2
 mount_as alice; mount_as bob
