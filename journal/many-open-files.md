@@ -14,6 +14,8 @@ An independent test of growth found two costs of a mount that grew faster than t
 | Follow the history, as `watch` does | Costs in proportion to everybody's updates. Not built |
 | **Read a path again only if its directory's hash has changed** | Chosen, from 16 files on. A quiet tree costs one read for each round, with or without a lease, and a change costs the watched entries of each directory on its path |
 
+At first a file counted as unchanged by its hash alone. An independent test then rotated an empty log, whose successor has the same hash. So the ID counts too.
+
 Five idle seconds with 6,000 readers now take 230 ms, which goes to listing their paths. A directory's hash only ever spares a look, so a false one could delay growth, and no more.
 
 Calls also searched all handles for those of one file, or for those that write. A node now lists its own, and the table those that write.
@@ -22,8 +24,9 @@ Calls also searched all handles for those of one file, or for those that write. 
 
 | option | |
 | --- | --- |
-| Page by page, from one version | The version must outlive the request, and may expire while a program holds the directory open. It must also be merged with deferred changes at each page. Not built |
-| **The first 1,024 entries, and the whole directory only once those have been read** | Chosen. Names that were given are left out of the second listing |
+| Page by page, from one version | Deferred changes would have to be merged at each page, and under a lease each page's version checked. Not built |
+| The first 1,024 entries, and then the others of the newest version | All that POSIX asks. But an independent test pointed out that a listing is promised to show one moment, and a rename in between showed both names. It was "List only the start of a large directory until a program reads on" |
+| **The first 1,024, and the others of the same version once those have been read** | Chosen. The directory is listed again, and if its hash has changed, once more at the first listing's epoch |
 
-POSIX asks that an entry which stays is given exactly once, and that holds. No name that exists at the second listing is missed. A program that reads all of a large directory pays for 1,024 entries twice.
+While changes are deferred there is no such version, so all is listed at once. A program that reads all of a large directory pays for 1,024 entries twice, or for all if it changes the directory meanwhile.
 100 looks at a first name take 560 ms with 3,000 entries, and 470 with 30,000.

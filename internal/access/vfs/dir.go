@@ -20,12 +20,14 @@ import (
 // firstNames is how many entries of a directory are listed before a program has shown that it wants the rest.
 const firstNames = 1024
 
-// A listing is what an open directory held when its reading began. Of a large one it is the first names from then, followed by
-// all the others from when those had been read. The kernel sends one request at a time for it.
+// A listing is what an open directory held when its reading began. The kernel
+// sends one request at a time for it.
 type listing struct {
 	entries []DirEntry
-	hasMore bool
 	hidden  error // takes the place of the end, if a protection hides some entries
+	// partOf is the version of the directory, if entries are only its first, and path is where that was.
+	partOf *client.Info
+	path   string
 }
 
 func (f *FS) OpenDir(in *Request, out *Opened) syscall.Errno {
@@ -54,13 +56,19 @@ func (f *FS) ReadDir(in *ReadRequest, add func(DirEntry) bool) syscall.Errno {
 		l := f.names.listings[in.Handle]
 		f.mu.Unlock()
 		if in.Offset == 0 || l.entries == nil {
-			*l = listing{}
-			if err := f.names.extend(ctx, l, dir, firstNames); err != nil {
+			if err := f.reader.gatherTwins(ctx, dir); err != nil {
+				return err
+			}
+			err := f.reader.enter(ctx, 1, func() (err error) {
+				*l, err = f.names.list(ctx, dir)
+				return err
+			})
+			if err != nil {
 				return err
 			}
 		}
-		if in.Offset >= uint64(len(l.entries)) && l.hasMore {
-			if err := f.names.extend(ctx, l, dir, math.MaxInt); err != nil {
+		if in.Offset >= uint64(len(l.entries)) && l.partOf != nil {
+			if err := f.reader.enter(ctx, 1, func() error { return f.names.complete(ctx, l) }); err != nil {
 				return err
 			}
 		}
@@ -73,66 +81,100 @@ func (f *FS) ReadDir(in *ReadRequest, add func(DirEntry) bool) syscall.Errno {
 	})
 }
 
-// extend adds to a listing what it lacks of up to so many of dir's entries.
-func (ns *namespace) extend(ctx context.Context, l *listing, dir *node, limit int) error {
-	if err := ns.reader.gatherTwins(ctx, dir); err != nil {
-		return err
-	}
-	var found []DirEntry
-	var hasMore bool
-	err := ns.reader.enter(ctx, 1, func() (err error) {
-		found, hasMore, err = ns.list(ctx, dir, limit)
-		return err
-	})
-	if err != nil && !errors.Is(err, client.ErrUnprotected) {
-		return err
-	}
-	given := map[string]bool{}
-	for _, e := range l.entries {
-		given[e.Name] = true
-	}
-	l.entries = append(l.entries, slices.DeleteFunc(found, func(e DirEntry) bool { return given[e.Name] })...)
-	l.hasMore, l.hidden = hasMore, err
-	return nil
-}
-
-// list returns up to so many entries of a directory, with the files being created in it here. It fails
+// list returns what a directory holds, with the files being created in it here. It fails
 // with ErrNotExist only for one that is proved to be removed, as the C library takes that for "empty".
-func (ns *namespace) list(ctx context.Context, dir *node, limit int) (_ []DirEntry, hasMore bool, _ error) {
+func (ns *namespace) list(ctx context.Context, dir *node) (listing, error) {
 	entry := func(name string, n *node) DirEntry {
 		return DirEntry{Name: name, Inode: n.inode(), Mode: meta.UnixMode(&n.info)}
 	}
 	for {
 		ns.mu.Lock()
-		at := dir.path()
-		entries := []DirEntry{entry(".", dir), entry("..", cmp.Or(dir.parent, dir))}
+		l := listing{path: dir.path(), entries: []DirEntry{entry(".", dir), entry("..", cmp.Or(dir.parent, dir))}}
 		for _, n := range ns.table.newFilesIn(dir) {
-			entries = append(entries, entry(n.name, n))
+			l.entries = append(l.entries, entry(n.name, n))
 		}
 		ns.mu.Unlock()
-		count := 0
-		listed, err := ns.reader.listVisible(ctx, at, func(info client.Info) bool {
-			if count++; count > limit {
-				return false
+		isSaved := ns.reader.queue.IsEmpty() // Only a saved version can be listed again.
+		tree, left := ns.reader.savedTree(), firstNames
+		if !isSaved {
+			tree, left = ns.reader.source(), math.MaxInt
+		}
+		listed, err := ns.reader.listVisible(ctx, tree, l.path, func(info client.Info) bool {
+			if left--; left >= 0 {
+				l.entries = append(l.entries, ns.dirEntryOf(&info))
 			}
-			entries = append(entries, DirEntry{Name: info.Name, Inode: ns.table.numberOf(&info), Mode: meta.UnixMode(&info)})
-			return true
+			return left >= 0
 		})
 		if errors.Is(err, client.ErrUnprotected) {
-			return entries, false, err
+			l.hidden = err
+			return l, nil
 		}
 		if err != nil && !meta.IsMissing(err) {
-			return nil, false, err
+			return listing{}, err
 		}
-		if err == nil && ns.reader.recognize(dir, at, &listed) {
-			slices.SortFunc(entries[2:], func(a, b DirEntry) int { return strings.Compare(a.Name, b.Name) })
-			return slices.CompactFunc(entries, func(a, b DirEntry) bool { return a.Name == b.Name }), count > limit, nil
+		if err == nil && ns.reader.recognize(dir, l.path, &listed) {
+			slices.SortFunc(l.entries[2:], compareNames)
+			l.entries = slices.CompactFunc(l.entries, func(a, b DirEntry) bool { return a.Name == b.Name })
+			if left < 0 {
+				l.partOf = &listed
+			}
+			return l, nil
 		}
-		if err := ns.reader.relocateByPath(ctx, dir, at); err != nil {
-			return nil, false, err
+		if err := ns.reader.relocateByPath(ctx, dir, l.path); err != nil {
+			return listing{}, err
 		}
 	}
 }
+
+// complete adds the rest of the version whose first entries a listing has. That is mostly still the newest.
+func (ns *namespace) complete(ctx context.Context, l *listing) error {
+	given := map[string]bool{}
+	for _, e := range l.entries {
+		given[e.Name] = true
+	}
+	var rest []DirEntry
+	add := func(info client.Info) bool {
+		if !given[info.Name] {
+			rest = append(rest, ns.dirEntryOf(&info))
+		}
+		return true
+	}
+	now, err := ns.reader.listVisible(ctx, ns.reader.savedTree(), l.path, add)
+	if err != nil || now.Tree != l.partOf.Tree {
+		rest = nil
+		err = ns.reader.listPast(ctx, l.partOf.Epoch, l.path, add)
+	}
+	if errors.Is(err, client.ErrExpired) || meta.IsMissing(err) {
+		return syscall.ESTALE
+	}
+	if err != nil && !errors.Is(err, client.ErrUnprotected) {
+		return err
+	}
+	slices.SortFunc(rest, compareNames)
+	*l = listing{entries: append(l.entries, rest...), hidden: err}
+	return nil
+}
+
+func (rd *reader) listPast(ctx context.Context, epoch uint64, at string, each func(client.Info) bool) (err error) {
+	view := rd.At
+	if view == nil {
+		if view, err = rd.client.ViewAt(ctx, epoch); err != nil {
+			return err
+		}
+	}
+	for info, err := range view.List(ctx, at) {
+		if err != nil || !each(info) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (ns *namespace) dirEntryOf(info *client.Info) DirEntry {
+	return DirEntry{Name: info.Name, Inode: ns.table.numberOf(info), Mode: meta.UnixMode(info)}
+}
+
+func compareNames(a, b DirEntry) int { return strings.Compare(a.Name, b.Name) }
 
 // numberOf returns the inode number that stat gives for an entry.
 func (nt *nodeTable) numberOf(info *client.Info) uint64 {

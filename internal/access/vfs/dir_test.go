@@ -11,6 +11,13 @@ import (
 )
 
 func TestALargeDirectoryIsListedOnlyAsFarAsItIsRead(t *testing.T) {
+	t.Run("unchanged", func(t *testing.T) { testListing(t, client.Mkdir("/other", client.Attr{})) })
+	t.Run("changed", func(t *testing.T) { testListing(t, client.Unlink("/dir/7"), client.Rename("/dir/8", "/dir/new")) })
+	t.Run("replaced", func(t *testing.T) { testListing(t, client.Rename("/dir", "/old"), client.Mkdir("/dir", client.Attr{})) })
+}
+
+// testListing makes some changes after the first names have been read. None may show.
+func testListing(t *testing.T, later ...client.Change) {
 	b := newLockBench(t)
 	bob := b.cluster.Client("bob")
 	want := []string{".", ".."}
@@ -39,8 +46,7 @@ func TestALargeDirectoryIsListedOnlyAsFarAsItIsRead(t *testing.T) {
 	if listed := len(b.fs.names.listings[opened.Handle].entries); listed >= len(want) {
 		t.Errorf("all %d entries were listed for the first few", listed)
 	}
-	// Neither of these may hide another name, or show it twice.
-	_, err = bob.Apply(t.Context(), client.Unlink("/dir/"+got[2]), client.Write("/dir/new", nil, client.Attr{}))
+	_, err = bob.Apply(t.Context(), later...)
 	b.check(err)
 	for more := got; len(more) > 0; got = append(got, more...) {
 		more = read(len(got), 100)
@@ -48,7 +54,7 @@ func TestALargeDirectoryIsListedOnlyAsFarAsItIsRead(t *testing.T) {
 	if again := read(50, 100); !slices.Equal(again, got[50:150]) {
 		t.Errorf("an offset has changed its meaning: %q", again)
 	}
-	if want = append(want, "new"); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 		t.Errorf("it gave %d names, want %d: %q", len(got), len(want), got)
 	}
 }

@@ -10,12 +10,11 @@ import (
 )
 
 // listVisible lists a directory, or only the ways to a token's directories if a job may see no more of it.
-func (rd *reader) listVisible(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
+func (rd *reader) listVisible(ctx context.Context, tree source.Tree, dir string, each func(client.Info) bool) (client.Info, error) {
 	way := rd.client.WayThrough(dir)
 	if way == nil {
-		return rd.source().List(ctx, dir, each)
+		return tree.List(ctx, dir, each)
 	}
-	tree := rd.source()
 	stat := func(at string) (client.Info, error) { return tree.Stat(ctx, at, false) }
 	for info, err := range source.ListWay(dir, way, stat) {
 		if err != nil {
