@@ -47,7 +47,7 @@ func (f *hugeFile) check(t *testing.T, version byte, earlier *reach.Findings, li
 	f.lookedUp = 0
 	s := &session{frontend: &Frontend{Config: Config{Blocks: f}}, limits: admit.NewTable(nil).User(0)}
 	search := blockSearch{policy: new(state.Policy), earlier: earlier, limit: limit, step: func() {}}
-	_, _, err = s.missingBelow(t.Context(), search, []format.Change{{Content: format.Content{Levels: 3, Root: format.Hash{31: version}}}})
+	_, err = s.missingBelow(t.Context(), search, []format.Change{{Content: format.Content{Levels: 3, Root: format.Hash{31: version}}}})
 	return f.lookedUp, err
 }
 
@@ -79,40 +79,6 @@ func TestSubtreesThatWereJustFoundAreNotSearchedAgain(t *testing.T) {
 		time.Sleep(reach.FindingsLast + time.Second)
 		looksUp("later", all, 5)
 	})
-}
-
-// An update may pass its check and never be ordered. Another that names its blocks would then have the servers blamed.
-func TestBlocksInTheLogCountAsFoundOnlyOnceTheyAreOrdered(t *testing.T) {
-	leaf := []byte("a new segment")
-	root := codec.Encode(&format.Index{Children: []format.Hash{{1}, format.BlockHash(leaf), {2}}})
-	changes := []format.Change{{Content: format.Content{Levels: 2, Root: format.BlockHash(root)}}}
-	store := new(hugeFile)
-	s := &session{frontend: &Frontend{Config: Config{Blocks: store}}, limits: admit.NewTable(nil).User(0)}
-	newSearch := func(carried ...[]byte) blockSearch {
-		search := blockSearch{policy: new(state.Policy), earlier: new(reach.RecentFindings).Get(1, new(state.Policy)), limit: 10, step: func() {}}
-		search.noteInLog(carried)
-		return search
-	}
-
-	search := newSearch(root, leaf)
-	missing, later, err := s.missingBelow(t.Context(), search, changes)
-	if len(missing) > 0 || err != nil || store.lookedUp != 2 {
-		t.Fatalf("%d blocks were looked for, and %d are missing: %v", store.lookedUp, len(missing), err)
-	}
-	for _, isOrdered := range []bool{false, true} {
-		for _, carried := range []reach.Subtree{{Root: format.BlockHash(leaf), Levels: 1}, {Root: format.BlockHash(root), Levels: 2}} {
-			if search.earlier.Has(carried) != isOrdered {
-				t.Errorf("ordered: %v; found at %d levels: %v", isOrdered, carried.Levels, !isOrdered)
-			}
-		}
-		later.note()
-	}
-
-	store.isLost = true
-	missing, later, err = s.missingBelow(t.Context(), newSearch(root), changes)
-	if len(missing) != 3 || later.in != nil || err != nil {
-		t.Errorf("of a root alone, %d blocks are missing: %v", len(missing), err)
-	}
 }
 
 func TestAllBlocksOfAFileOfFiveTerabytesAreLookedFor(t *testing.T) {

@@ -24,10 +24,7 @@ const (
 	checkLasts = time.Minute
 )
 
-var (
-	errCheckStalled  = errors.New("too few nodes are storing blocks")
-	errPolicyChanged = errors.New("the update's blocks may no longer go through the log")
-)
+var errCheckStalled = errors.New("too few nodes are storing blocks")
 
 // A blockCheck is the work on one update's blocks.
 type blockCheck struct {
@@ -41,7 +38,6 @@ type blockCheck struct {
 	// These may be read once done is closed.
 	historySize    uint64 // before it began, or an earlier one on which it relies
 	storedDirectly bool   // the log need not carry any blocks
-	later          laterFindings
 	missing        int
 	err            error
 	ended          time.Time
@@ -135,14 +131,10 @@ func (s *session) runCheck(ctx context.Context, c *blockCheck, v *save, carried 
 	}
 	if c.err == nil && len(missing) == 0 && isIndexed {
 		search.noteStored(carried)
-		search.noteInLog(v.entry.Blocks)
-		missing, c.later, c.err = s.missingBelow(ctx, search, v.entry.Structure.Update.Changes)
+		missing, c.err = s.missingBelow(ctx, search, v.entry.Structure.Update.Changes)
 	}
 	if c.err == nil && len(missing) == 0 {
 		c.err = s.checkSizes(ctx, v, c.step)
-	}
-	if c.err == nil && isIndexed && len(v.entry.Blocks) > 0 && !mayLogIndexes(f.policy()) {
-		c.err = errPolicyChanged
 	}
 	c.missing = len(missing)
 	if ctx.Err() != nil {

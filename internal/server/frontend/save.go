@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/fair"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
@@ -16,11 +15,7 @@ import (
 
 // Blocks go through the log, which spares a save one wait for disks, as
 // long as sending them to every node costs no more than this.
-const (
-	logBlockBytes = 64 << 10
-	// An edit of a large file brings a few segments and indexes, and a program mostly waits for each.
-	logEditBytes = 384 << 10
-)
+const logBlockBytes = 64 << 10
 
 // A save is a counted structure that awaits its answer.
 type save struct {
@@ -29,8 +24,7 @@ type save struct {
 	hash    format.Hash
 	size    int // in memory
 	demand  fair.Save
-	deposit fair.Deposit  // from its release until it is applied
-	later   laterFindings // hold once its item is ordered
+	deposit fair.Deposit // from its release until it is applied
 	stageTimes
 
 	needsReceipt     bool
@@ -81,11 +75,7 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 	case understatesCarried(countable(policy, structure.Update.Changes), r.Blocks), wouldStall:
 		v.entry = epoch.Entry{Structure: structure.Redact(), Void: true}
 		v.stored = true
-	case slices.ContainsFunc(structure.Update.Changes, indexed):
-		if carried*len(policy.Nodes) <= logEditBytes && mayLogIndexes(policy) {
-			v.entry.Blocks, r.Blocks = r.Blocks, nil
-		}
-	case carried*len(policy.Nodes) <= logBlockBytes:
+	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed):
 		detained = carried > 0 && f.Blocks.Behind()
 		v.entry.Blocks, r.Blocks, v.stored = r.Blocks, nil, len(absent) == 0 && !detained
 	}
@@ -107,10 +97,6 @@ func grows(s *format.Structure) bool {
 // indexed reports whether a change has blocks below its root. Those are looked
 // for even if the root is carried, or a writer could have the servers blamed.
 func indexed(c format.Change) bool { return c.Content.Levels > 1 }
-
-// mayLogIndexes reports whether the blocks of larger files may go through the log. Under a quota their sizes are asked of the store.
-// And in two zones, later edits could not take them for stored once they are ordered.
-func mayLogIndexes(p *state.Policy) bool { return !p.HasQuotas() && !format.InTwoFailureZones(p.Nodes) }
 
 // uncarried returns the root blocks that a request names but does not bring.
 func uncarried(r *wire.Request) (roots []format.Hash) {
@@ -194,15 +180,13 @@ func (s *session) storeBlocks(v *save, blocks [][]byte, others []format.Hash) {
 		s.refuse(wire.NotReady, "the check of an update's blocks was given up")
 		return
 	}
-	if c.storedDirectly || c.failed() {
+	if c.storedDirectly {
 		v.entry.Blocks = nil
 	}
 	v.stored = true
 	v.entry.Checked = c.historySize
 	v.entry.Void = c.failed()
-	if !v.entry.Void {
-		v.later = c.later
-	} else {
+	if v.entry.Void {
 		f.stats.Voids++
 		f.Logger.Warn("an update is void", "device", s.device, "missing", c.missing, "error", c.err)
 	}

@@ -300,7 +300,6 @@ func (q *sequencer) match(e *epoch.Epoch, due uint64, now time.Time) (ordered []
 		ordered = append(ordered, batch{tickets: b.tickets, list: b.list, sent: b.sent, place: place})
 		for _, v := range b.saves {
 			v.proposed = b.sent
-			v.later.note()
 			q.savesOrdered = due
 		}
 		// The log keeps a node's items in order, so any before this one are
