@@ -190,7 +190,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [a-lock-for-each-file](a-lock-for-each-file.md): a file's named states, and how its own lock doubles parallel writes.
 - [what-a-request-costs](what-a-request-costs.md): the mount beside MooseFS; wake-ups, lent attributes, and gathering deferred changes.
 - [many-open-files](many-open-files.md): watching them by their directories' hashes, and listing only the start of a directory.
-- [edits-in-the-log](edits-in-the-log.md): a small edit of a large file no longer waits for the store.
+- [edits-in-the-log](edits-in-the-log.md): sending a small edit through the log gained nothing.
 - [write-back-that-others-can-rely-on](write-back-that-others-can-rely-on.md): readers recall the lease, and a tag spares the log its sync.
 - [names-in-the-kernel](names-in-the-kernel.md): directories under `--stale`, and why not by default.
 - [outsiders-only-read](outsiders-only-read.md): callers from outside the mount's PID namespace.
