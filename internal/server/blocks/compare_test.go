@@ -97,20 +97,18 @@ func (c *cluster) putEverywhere(count int, nodes ...*testNode) []format.Hash {
 	return names
 }
 
+// noRoundsByThemselves leaves every round of repair to the test.
+func noRoundsByThemselves(c *cluster) { c.timing.repairGap, c.timing.ping = time.Hour, time.Hour }
+
 func TestARoundEndsOnceTheNewestPacksHaveMendedAll(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
-		c := newCluster(t, 2)
-		n, others := c.nodes[0], c.nodes[1:]
+		c := newCluster(t, 2, noRoundsByThemselves)
+		sender := c.nodes[1]
 		c.putEverywhere(3<<16, c.nodes...) // three whole packs
-		c.stop(n)
-		missed := c.putEverywhere(firstLook, others...)
-		asked := c.askedDuring(n, func() {
-			c.start(n)
-			c.refilled(n)
-		})
+		missed := c.putEverywhere(firstLook, sender)
 		// The ranges of the missed blocks hold half as many old ones.
-		if !c.placed(missed) || asked > int64(len(missed)) {
-			t.Errorf("%d questions were asked for %d blocks", asked, len(missed))
+		if !sender.repair() || !c.placed(missed) || c.asked() > int64(len(missed)) {
+			t.Errorf("%d questions were asked for %d blocks", c.asked(), len(missed))
 		}
 	})
 }

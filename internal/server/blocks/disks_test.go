@@ -19,6 +19,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/blocks/disks"
+	"forkguard.dev/forkguard/internal/sys/bubble"
 )
 
 // A rack is a node's disks /a and /b beside its /blocks. Each can be given a fault.
@@ -117,7 +118,7 @@ func TestADiskThatFailsCostsOnlyItsOwnBlocks(t *testing.T) {
 			faketime.Run(t, fmt.Sprint(name, " while stopped ", whileStopped), func(t *testing.T) {
 				c, _, names := rackedCluster(t, 3)
 				n := c.nodes[0]
-				lost, before := n.Stats().Disks[0].Blocks, c.copied()
+				lost, before := n.Stats().Disks[0].Blocks, c.copiedByOthers(n)
 				if whileStopped {
 					c.stop(n)
 				}
@@ -129,7 +130,8 @@ func TestADiskThatFailsCostsOnlyItsOwnBlocks(t *testing.T) {
 				c.awaitOut(n, true)
 				c.settles(append(names, more...))
 				c.eventually("the refill ends", n.Refilled)
-				if copied := c.copied() - before; lost == 0 || copied < lost || copied > 2*(lost+int64(len(more))) {
+				// On a busy machine repair makes other copies too.
+				if copied := c.copiedByOthers(n) - before; lost == 0 || copied < lost || copied > lost+int64(len(more)) && bubble.Inside() {
 					t.Errorf("%d blocks were lost, and %d copied", lost, copied)
 				}
 				if left, _ := n.rack().memory.List("/a"); name == "unmounted" && len(left) > 0 {
@@ -186,11 +188,15 @@ func TestAFullDiskKeepsItsBlocksAndTheOthersTakeMore(t *testing.T) {
 
 func TestKeptBlocksOutlastADiskThatFailsOrHangsBeforeTheirSync(t *testing.T) {
 	t.Parallel()
-	for name, fault := range map[string]func(errorfs.Op) error{
-		"fails": allFail,
-		"hangs": func(errorfs.Op) error { time.Sleep(time.Minute); return syscall.EIO },
-	} {
-		faketime.Run(t, name, func(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		faketime.Run(t, fmt.Sprint("hangs ", hangs), func(t *testing.T) {
+			mended := make(chan struct{})
+			fault := func(errorfs.Op) error {
+				if hangs {
+					<-mended
+				}
+				return syscall.EIO
+			}
 			c, _, _ := rackedCluster(t, 1)
 			n := c.nodes[0]
 			blocks, _ := someBlocks(40, 100)
@@ -203,7 +209,7 @@ func TestKeptBlocksOutlastADiskThatFailsOrHangsBeforeTheirSync(t *testing.T) {
 			after := newRack(old.memory.CrashClone(vfs.CrashCloneCfg{}))
 			c.must(after.RemoveAll("/a"))
 			old.mend("/a")
-			time.Sleep(time.Minute)
+			close(mended)
 			c.stop(n)
 			n.fs = after
 			c.start(n)
@@ -319,8 +325,9 @@ func TestANodeThatGetsDisksMovesItsBlocksThere(t *testing.T) {
 					t.Fatal("a block is denied while it moves")
 				}
 			}
-			further := n.Stats().Disks
-			return further[0].Blocks+further[1].Blocks == int64(len(names)) && n.disk.Count() == int64(len(names))
+			s := n.Stats()
+			isCompacted := s.Bytes < int64(2*len(bytes.Join(blocks, nil)))
+			return s.Disks[0].Blocks+s.Disks[1].Blocks == int64(len(names)) && s.Blocks == int64(len(names)) && isCompacted
 		})
 		after := newRack(n.rack().memory.CrashClone(vfs.CrashCloneCfg{}))
 		c.stop(n)

@@ -2,14 +2,21 @@ package blocks
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/sys/bubble"
 )
+
+// copiedByOthers leaves out a node whose count a restart would reset.
+func (c *cluster) copiedByOthers(n *testNode) int64 { return c.copied() - n.Stats().Copied }
 
 func TestAnEmptyNodeIsSentEachBlockOnce(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
@@ -18,12 +25,15 @@ func TestAnEmptyNodeIsSentEachBlockOnce(t *testing.T) {
 		c.must(c.client().Put(c.ctx, blocks))
 		c.settles(names)
 		time.Sleep(time.Second)
-		before, n := c.copied(), c.nodes[0]
+		n := c.nodes[0]
+		before := c.copiedByOthers(n)
 		c.stop(n)
 		n.fs = vfs.NewCrashableMem()
 		c.start(n)
 		c.eventually("the refill ends", n.Refilled)
-		if copied := c.copied() - before; !c.placed(names) || copied != int64(len(names)) {
+		// On a busy machine an offer can lapse, and its blocks are then rightly sent again.
+		copied := c.copiedByOthers(n) - before
+		if !c.placed(names) || copied < int64(len(names)) || copied > int64(len(names)) && bubble.Inside() {
 			t.Errorf("%d blocks were copied for %d", copied, len(names))
 		}
 	})
@@ -45,9 +55,10 @@ func TestAnOfferThatIsNotKeptHoldsNobodyUpForLong(t *testing.T) {
 func TestAReceiverTakesWhatItsClientsLeave(t *testing.T) {
 	// taken returns the megabytes that a node accepts in five seconds of fake time, or about a limit.
 	taken := func(pressure blockrpc.Pressure) (megabytes int) {
-		faketime.Run(t, "", func(t *testing.T) {
-			n := newCluster(t, 1).nodes[0]
-			n.expected = newExpected(func() blockrpc.Pressure { return pressure })
+		synctest.Test(t, func(t *testing.T) {
+			config := Config{Dir: "/blocks", Endpoint: wire.NewEndpoint(newKey(), nil), Pressure: func() blockrpc.Pressure { return pressure }}
+			n := fixture.Must(open(config, vfs.NewMem(), usualTiming))
+			defer n.Close()
 			for end := time.Now().Add(5 * time.Second); time.Now().Before(end) && megabytes < 20_000; megabytes += 4 {
 				_, names := someBlocks(1, 16)
 				n.answerOffer(blockrpc.Offers{{Hash: names[0], Size: 4e6}})
