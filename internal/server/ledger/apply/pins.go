@@ -30,8 +30,8 @@ const (
 type pinOwners struct {
 	mu sync.Mutex
 	epoch.PinTable
-	counts  map[uint64]*int // of the owners, by size
-	touched uint64          // means nothing: it keeps the compiler from dropping reads
+	counts  ownerCounts
+	touched uint64 // means nothing: it keeps the compiler from dropping reads
 }
 
 func (o *pinOwners) snapshot() epoch.PinTable {
@@ -44,20 +44,13 @@ func (o *pinOwners) restore(t epoch.PinTable) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.PinTable = epoch.PinTable{Size: t.Size, ByDevice: make([][]uint64, len(t.ByDevice))}
-	o.counts = map[uint64]*int{}
+	o.counts = ownerCounts{}
 	for device, sizes := range t.ByDevice {
 		o.ByDevice[device] = slices.Clone(sizes)
 		for _, size := range sizes {
-			o.addOwners(size, 1)
+			o.counts.add(size, 1)
 		}
 	}
-}
-
-func (o *pinOwners) addOwners(size uint64, more int) {
-	if o.counts[size] == nil {
-		o.counts[size] = new(int)
-	}
-	*o.counts[size] += more
 }
 
 // advance takes the table through the epoch after before, which raises the seen sizes of some devices and has tickets of some.
@@ -76,7 +69,7 @@ func (o *pinOwners) advance(before *epoch.Epoch, advanced []format.DeviceID, see
 	slices.Sort(drops)
 	// A cluster can be rebuilt from a ledger that had followed epochs without their items.
 	ownersAreLost := o.Size != before.Size() && before.Header.Pinning
-	adds = o.counts[before.Size()] != nil || ownersAreLost
+	adds = o.counts.of(before.Size()) > 0 || ownersAreLost
 
 	o.Size = before.Size() + 1
 	owners := 0
@@ -92,7 +85,7 @@ func (o *pinOwners) advance(before *epoch.Epoch, advanced []format.DeviceID, see
 		owners++
 	}
 	if owners > 0 {
-		o.addOwners(o.Size, owners)
+		o.counts.add(o.Size, owners)
 	}
 	return adds, drops
 }
@@ -115,9 +108,7 @@ func (o *pinOwners) touch(passing, ticketed []format.DeviceID) {
 func (o *pinOwners) pass(device format.DeviceID, seen uint64, unowned []uint64) []uint64 {
 	for sizes := o.Of(device); len(sizes) > 0 && sizes[0] <= seen; sizes = sizes[1:] {
 		o.ByDevice[device] = sizes[1:]
-		owners := o.counts[sizes[0]]
-		if *owners--; *owners == 0 {
-			delete(o.counts, sizes[0])
+		if o.counts.add(sizes[0], -1) == 0 {
 			unowned = append(unowned, sizes[0])
 		}
 	}
