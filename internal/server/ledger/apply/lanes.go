@@ -14,7 +14,7 @@ import (
 // So no result, cost or header can depend on how many lanes a node has.
 const (
 	// laneWeight is how much of an epoch takes longer than another goroutine takes to start.
-	laneWeight = 4
+	laneWeight = 6
 	maxLanes   = 6
 )
 
