@@ -14,6 +14,7 @@ Read these first, in this order.
 | Each result is pinned in the history, so that notes prove any fork | [pins](pins.md) |
 | A read waits only for the epochs that touch its path, so a save takes one epoch | [touch-lists](touch-lists.md) |
 | Other users' devices replay each epoch and vouch for it | [choosing-vouchers](choosing-vouchers.md) |
+| A voucher is sent only what it has shown that it can carry | [vouchers-by-their-speed](vouchers-by-their-speed.md) |
 | Busy devices check vouchers at random | [spot-checks](spot-checks.md) |
 | In a protected directory, the writer signs the contents | [protected-directories](protected-directories.md) |
 | Root keys say which nodes and administrators count | [the-charter](the-charter.md) |
@@ -32,6 +33,7 @@ Read these first, in this order.
 | The tree's history is stored as layers | [layers-on-disk](layers-on-disk.md) |
 | Every node has the whole tree, mostly in pages on disk | [paging-the-tree](paging-the-tree.md) |
 | One goroutine decides what updates do, and lanes do the rest | [applying-in-lanes](applying-in-lanes.md) |
+| Each record of an update is passed as seldom as can be | [a-cheaper-update](a-cheaper-update.md) |
 | Old history moves into ordinary blocks | [history-in-three-copies](history-in-three-copies.md) |
 | A small file travels with its update | [small-files](small-files.md) |
 | Blocks have three copies, on few sets of nodes | [few-copysets](few-copysets.md) |

@@ -1,6 +1,6 @@
 # Applying in lanes
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: its figures and its scouts are replaced by [a-cheaper-update](a-cheaper-update.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Paging the tree
 
-2027-01-08
+2027-01-08. The cache of pages, and the way a checkpoint finds its changes, are replaced by [a-cheaper-update](a-cheaper-update.md).
 
 **The problem.** Every node held the whole tree in memory, at 185 bytes a file, and read all of it at each start. For 100 million files that is 19 GB and minutes.
 
