@@ -1,7 +1,7 @@
 // Package hostile is an adversary that holds every node's key. It stands
 // between the clients and an honest cluster, and passes everything on until it
 // is told to attack. Then it rewrites or withholds what its victims are sent,
-// or serves them from a branch of its own. docs/attacks.md lists the attacks.
+// or serves them from a branch of its own. spec/attacks.md lists the attacks.
 package hostile
 
 import (
