@@ -44,3 +44,4 @@ Independent reviews of the code and the tests, and records of checks against the
 - [The model of contents was relaxed](the-model-of-contents-was-relaxed.md)
 - [A review of the tests that changed after 2f4f95cf](reviewing-the-tests-that-changed-after-2f4f95cf.md): an upload that a longer retention made void, and a limit that is an open bug again.
 - [Trying the new features in pairs](trying-features-in-pairs.md): guards for short commands, which the gateway and `sync` outlast, and one disk that counted as two.
+- [Trying sign-on, failover and the faster paths](trying-sign-on-and-failover.md): tokens that open private directories, and why a window of 248 weakens no promise.
