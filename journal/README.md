@@ -126,6 +126,7 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [the-parts-of-a-ledger](the-parts-of-a-ledger.md): splitting one type by job.
 - [repair-by-sums](repair-by-sums.md): a round of repair costs what is amiss, and not what is stored.
 - [filling-a-disk](filling-a-disk.md): repair offers blocks first, and the receiver paces all senders.
+- [the-first-read-after-an-import](the-first-read-after-an-import.md): witnesses stay until their epochs are vouched for.
 - [several-disks](several-disks.md): a pack store and a label for each disk, so that one which fails costs only its own blocks.
 
 ## Speed

@@ -16,4 +16,7 @@ Date: 2027-01-09. Status: open.
 
 So while notes are judged as they are, every pin must stay. Moving old pins behind a hash might spare newcomers their size, but changes headers and notes. That was not built.
 
+Two more were reasoned through, and not modelled. If nodes could end a pin because the device has *received* a later receipt, hostile ones could claim that of any device, unless it signs, which is a release.
+Keeping only the oldest pin hides every fork after it. So what the test asks for costs P5 or P7 for that device's notes. Jobs leave no pins, and any other device at most 256.
+
 **Test.** `TestARevokedDeviceLeavesAtMostOnePin` is expected to fail.
