@@ -22,6 +22,16 @@ Three runs in turn on a quiet machine of 32 cores, with and without this change 
 | warm `git status`, seconds | 0.37 to 0.42 | 0.38 to 0.48 |
 | `BenchmarkOpenFilesSideBySide`, µs with 1, 4 and 16 threads (one run) | 6.7, 8.1, 9.1 | 4.5, 3.1, 5.6 |
 
+**What it cost.** `git status` has two threads, and hid that parallel lookups had become slower: a build with nothing to do took 1.0 s on a default mount, where an earlier run had 0.76.
+Lookups take the mutex both ways, and Go's `RWMutex` sleeps at once where its `Mutex` spins. So ours now tries for a moment first. These are eight builds each, in two rounds on a busy machine:
+
+| | one mutex | shared | shared, with tries |
+| --- | ---: | ---: | ---: |
+| seconds, median and range | 0.85 (0.69 to 1.01) | 0.97 (0.91 to 1.09) | 0.85 (0.79 to 0.97) |
+| the mount's sleeps in four builds | 54,000 and 44,000 | 73,000 and 64,000 | 59,000 and 48,000 |
+
+The manual's times are from before the tries, which have not been timed on the quiet machine.
+
 **What stands in the way.** The benchmark still does not scale. Each section counts itself in one shared word, and each request registers with the mount's context and its list of calls.
 While any program on the mount holds a lock, a write takes the whole mutex once, to be listed under that. Lookups take it as before.
 

@@ -83,7 +83,7 @@ type shared struct {
 	owner   Caller          // who mounted
 	conn    Kernel
 	scratch *scratch
-	mu      sync.RWMutex
+	mu      spinningRWMutex
 }
 
 // An FS answers a kernel's requests. Each of its parts uses only those that come before it.

@@ -2,7 +2,10 @@
 
 package vfs
 
-import "context"
+import (
+	"context"
+	"sync"
+)
 
 // A mutex is a lock that is held while waiting for servers, so whoever wants it
 // must be able to give up.
@@ -25,6 +28,30 @@ func (m mutex) lock(ctx context.Context) error {
 }
 
 func (m mutex) unlock() { <-m }
+
+// A spinningRWMutex tries for a microsecond or so before it sleeps. A plain one puts a reader to sleep whenever a writer
+// is about, and the other way round, though mu is held for far less time than a thread takes to wake.
+type spinningRWMutex struct{ sync.RWMutex }
+
+const readerTries, writerTries = 500, 100
+
+func (m *spinningRWMutex) RLock() {
+	for range readerTries {
+		if m.TryRLock() {
+			return
+		}
+	}
+	m.RWMutex.RLock()
+}
+
+func (m *spinningRWMutex) Lock() {
+	for range writerTries {
+		if m.TryLock() {
+			return
+		}
+	}
+	m.RWMutex.Lock()
+}
 
 // Whoever holds mu may use all nodes and tables. The reads and writes of open files only share it, and take their node's own mu,
 // so that those of different files run side by side. Such a caller may
