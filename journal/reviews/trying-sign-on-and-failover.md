@@ -12,6 +12,7 @@ Sign-on was tried through its package, with a mock provider, and the rest with t
 | leak | `TestALentTokenDoesNotOpenALaterDirectoryOfItsMakers` | As the first, where the service's user is named as a reader | **open** |
 | wrong answer | `TestALeaverWhoseNameIsAWholeAddressStaysOut` | `user sync` took two names for one person, and a sign-on did not | fixed |
 | stale answer | `rotated-empty-log-stops-growing-among-many-open-files` | All empty files have one hash | fixed |
+| wrong outcome | `save-again-leaves-a-directory-empty-that-it-has-made-anew` | What was cleared is put back only at a free name. The recorder's `recovery` found it, with seed 4141, and `2f4f95cf` has it too | **open** |
 
 A listing of over 1,024 entries also mixed two moments. Its rest now comes from the same version.
 
