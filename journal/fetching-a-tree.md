@@ -41,6 +41,17 @@ The parts of the third row were not timed apart. With 20 ms added to each round 
 A block shares a call only when 16 others are on their way, so a lone read never waits. Whatever a shared call does not bring is fetched alone, so it adds no way to accuse a node.
 A shared call counts as a large transfer, of which only one at a time is made twice. So over 4 Mbit/s a tree of 12.8 MB put 20 MB on the link, where it had put 25.
 
+## A larger tree
+
+A tree of Python installations, which nothing was tuned on, has 113,000 files and 2.4 GB: 7.5 and 9 times as much. It went to one node and back on a busy machine, all in memory, so only the CPU and the memory say much. Both copies were right.
+
+| seconds of CPU, and peak MB | Go's tree | the larger |
+| --- | ---: | ---: |
+| `put -r` | 8.0, 350 | 88, 435 |
+| `get -r` | 5.5, 310 | 46, 417 |
+| a first `sync` | | 68, 1,290 |
+| a `sync` with nothing to do, where `find` takes 0.18 | | 1.2, 125 |
+
 ## A wrong guess
 
 The old program's times doubled from run to run, and we took that for the host. Much of it is ext4's: with no journal, it avoids inodes that were deleted in the last minutes, and looks at each of them for every new file, under a lock.
