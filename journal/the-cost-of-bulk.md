@@ -45,7 +45,7 @@ On a quiet machine, with 16 callers and three runs, it stores 2,390 to 2,650 ent
 
 A lone update takes 3.6 ms there, for three syncs in a row. So 16 callers could store at most 4,450 a second, if an update of 16 entries took no longer than one of one. It does take longer:
 with three nodes, blocks of over 21 KB in all do not go through the log, and are stored first. bazel-remote has no log and no copies to wait for.
-We tried waiting for a share of the callers that were seen lately, in one run each. None gained, so the rule stays.
+We tried waiting for a share of the callers that were seen lately ("Try groups in the cache that wait for a share of the callers"), in one run each. None gained, so the rule stays.
 
 | an update waits for | at most | entries a second |
 | --- | --- | ---: |

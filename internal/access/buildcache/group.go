@@ -1,9 +1,6 @@
 package buildcache
 
 import (
-	"cmp"
-	"strconv"
-	"os"
 	"context"
 	"errors"
 	"sync"
@@ -12,10 +9,11 @@ import (
 	"forkguard.dev/forkguard/client"
 )
 
-var groupShare, _ = strconv.Atoi(os.Getenv("FG_SHARE"))
-var groupWait, _ = time.ParseDuration(cmp.Or(os.Getenv("FG_WAIT"), "1ms"))
-
 const (
+	// An entry waits for others to share its update until they are a groupShare-th
+	// of those on their way, and at most for groupWait. So a lone one does not wait.
+	groupShare = 1
+	groupWait  = time.Millisecond
 	// maxGroup small entries about fill what one update can carry.
 	maxGroup = 256
 )
@@ -27,7 +25,6 @@ type groups struct {
 
 	mu        sync.Mutex
 	gathering *group // or nil
-	expected int
 	onTheWay  int    // entries
 }
 
@@ -77,14 +74,10 @@ func (gs *groups) join(ctx context.Context, change client.Change) *group {
 	g := gs.gathering
 	g.changes = append(g.changes, change)
 	g.callers++
-	gs.expected = max(gs.expected, gs.onTheWay+len(g.changes))
 	if gs.sendIfDue(); gs.gathering == g && g.timer == nil {
 		g.timer = time.AfterFunc(groupWait, func() {
 			gs.mu.Lock()
 			defer gs.mu.Unlock()
-			if gs.gathering == g {
-				gs.expected = gs.onTheWay + len(g.changes)
-			}
 			gs.send(g)
 		})
 	}
@@ -105,11 +98,7 @@ func (gs *groups) leave(g *group) bool {
 
 // sendIfDue and send are called with gs.mu held.
 func (gs *groups) sendIfDue() {
-	need := gs.onTheWay
-	if groupShare > 0 {
-		need = (gs.expected + groupShare - 1) / groupShare
-	}
-	if g := gs.gathering; g != nil && len(g.changes) >= min(need, maxGroup) {
+	if g := gs.gathering; g != nil && len(g.changes) >= min(gs.onTheWay/groupShare, maxGroup) {
 		gs.send(g)
 	}
 }
@@ -126,9 +115,9 @@ func (gs *groups) send(g *group) {
 	go func() {
 		_, g.err = gs.apply(g.ctx, g.changes...)
 		g.cancel()
+		close(g.done)
 		gs.mu.Lock()
 		defer gs.mu.Unlock()
-		close(g.done)
 		gs.onTheWay -= len(g.changes)
 		gs.sendIfDue()
 	}()
