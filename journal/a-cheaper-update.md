@@ -32,6 +32,7 @@ Instead all that is not a decision has left that goroutine. Deciding went from 3
 7. **A voucher** keeps decoded keys, checks signatures in fewer and larger batches, hashes a witness as it parses it, and [is sent up to 4 MiB](vouchers-by-their-speed.md).
 
 `TestLanesMakeTheHeadersOfTheSerialCode` now also holds the undo log from the edits against that from the records, and against plain tries. The twins' test in `triestore` opens random ways ahead, also in the middle of an edit, and compares costs and witnesses.
+With all seven, the recorder's profiles `crowd` (40,583 updates from over 200 devices) and `paged` held for a minute each, with one seed. How many of their epochs had lanes was not counted.
 
 ## What each change gains
 
