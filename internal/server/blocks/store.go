@@ -120,7 +120,7 @@ type Store struct {
 	restEnded      chan struct{}
 	refilling      refilling
 	refills        refills
-	walking        sync.Mutex // keeps compaction from moving blocks past a round of repair
+	walking        longLock   // keeps compaction from moving blocks past a round of repair
 	freeing        sync.Mutex // is held by whatever compacts, and throughout a sweep
 	owesCompaction atomic.Bool
 	counts         counts
@@ -160,7 +160,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
 	}
 	s := &Store{
-		Config: c, fs: fs, disk: disk, timing: t,
+		Config: c, fs: fs, disk: disk, timing: t, walking: make(longLock, 1),
 		intake:       semaphore.NewWeighted(intakeBytes),
 		inbound:      wire.NewMemoryBudget(arrivalBytes),
 		fromNodes:    wire.NewMemoryBudget(copyBytes).WithSmall(smallCall, smallCallBytes),
@@ -305,3 +305,9 @@ func diskError(err error) error {
 	}
 	return err
 }
+
+// A longLock is a mutex whose holder may wait for other nodes. A wait for a sync.Mutex would stop a test's fake time.
+type longLock chan struct{}
+
+func (l longLock) Lock()   { l <- struct{}{} }
+func (l longLock) Unlock() { <-l }
