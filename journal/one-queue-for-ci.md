@@ -15,13 +15,15 @@ Every time below is from a machine on which other work, at a low priority, took 
 | question | chosen | instead of |
 | --- | --- | --- |
 | What is a job? | One test, if its package is long. Starting its program costs 0.02 CPU seconds, or 0.1 under the race detector. | Three shards of a package. Tests that are not parallel still wait for each other there. |
-| When may one start? | While both the usual loads of the running jobs and the measured load are under 92%. The runs below had 85%, and the other work filled the rest. | A fixed number. Jobs need from no core to four. |
+| When may one start? | While both the usual loads of the running jobs and the measured load are under 92%. The first two runs had 85%. | A fixed number. Jobs need from no core to four. |
 | What keeps a test with a lease from being starved? | A session for each job, since Linux shares the cores among sessions first. | Leaving half the machine idle. |
 | Where are the files? | On eight ext4 file systems in memory. | The disk, on which eight tests at once stood still for 30 s. Or tmpfs, which saved no CPU over ext4 in memory (92 s against 91), syncs in no time and reuses no inode number. |
 | When do the lone scenarios run? | Last, side by side: 128 s. | In turn: 321 s. |
 
 The first whole run took **1,230 s** and 21,700 CPU seconds. The second, after the changes to compiling below, took **1,159 s** and 19,400.
 Neither had times for most tests, so both ended with a minute's wait for one. Each found one fault of the program.
+The third had those times and the limit of 92%, and took **1,038 s**, while other work and the host still took a fifth of the cores. It failed on three tests after changes to `blocks`.
+No run has had the machine to itself.
 
 Mistakes:
 
@@ -30,7 +32,7 @@ Mistakes:
 - We let builds yield to tests. The race detector's build then took 386 s, and its long tests began only in the ninth minute. Both builds now come first.
 - A test of 119 s whose time was unknown started near the end, and the lone scenarios waited a minute for it alone. They now start beside such a tail.
 
-Not done: the tests that wait longest in the slow tier, for 85 to 150 s, still do. They use no CPU, and start early.
+Not done: the stages `ceph` and `minio` run all tests of `blocks`, also those that need no store. The tests that wait longest in the slow tier, for 85 to 150 s, still do. They use no CPU, and start early.
 
 ## Compiling took longer than testing
 
