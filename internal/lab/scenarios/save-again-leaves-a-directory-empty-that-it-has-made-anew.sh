@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bob moves /b aside, makes it anew, and renames /a onto it. A restore cuts that off, and Carol then saves in /a, so his last
 # rename is left. /b had files on both histories, and must get them back. CONTROL=1: he does not make it anew.
-# Open bug: expected to fail.
 . "$(dirname "$0")/restored.bash"
 for name in a/x b/x; do echo $name | as bob put - /$name || exit 2; done
 node backup

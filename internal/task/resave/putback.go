@@ -6,6 +6,7 @@ import (
 	"errors"
 	"path"
 
+	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/device/plain"
 	"forkguard.dev/forkguard/internal/task"
 )
@@ -50,11 +51,12 @@ func (r *resaver) copyChosen(ctx context.Context, x *CutOff, name string, was *p
 		return err
 	}
 	first, err := r.tree.Apply(ctx, plain.Recreate(name, *was).IfAbsent())
-	if err != nil {
+	if err == nil {
+		r.parents = append(r.parents, uint64(first))
+		r.progress()
+	} else if !errors.Is(err, fault.ErrExist) || !was.IsDir() || !r.hasMadeDir(ctx, name) {
 		return err
 	}
-	r.parents = append(r.parents, uint64(first))
-	r.progress()
 	if !was.IsDir() {
 		return nil
 	}
@@ -67,6 +69,16 @@ func (r *resaver) copyChosen(ctx context.Context, x *CutOff, name string, was *p
 		err = cmp.Or(err, failure)
 	}
 	return err
+}
+
+// hasMadeDir reports whether a directory is one that an earlier change has made anew. A colleague's gets nothing put into it.
+func (r *resaver) hasMadeDir(ctx context.Context, name string) bool {
+	now, err := r.tree.Stat(ctx, name)
+	if err != nil {
+		return false
+	}
+	_, isOwn := r.own[now.Version]
+	return isOwn && now.IsDir()
 }
 
 // adopt counts as its own what it has made for x so far, in this run or an earlier one.
