@@ -21,7 +21,7 @@ A listing of over 1,024 entries also mixed two moments. Its rest now comes from 
 | area | what was tried |
 | --- | --- |
 | sign-on | Six enrolments that were cut short by a deadline, and a restart. One stopped outside the group, and was mended |
-| failover | Three mounts with locks, appends, `--writeback` and `--stale`, under 11 pauses, cuts and kills. The recorder's `five`, twice, once with five one-way cuts, and `hostile` |
+| failover | Three mounts with locks, appends, `--writeback` and `--stale`, under 11 pauses, cuts and kills. The recorder's `five`, twice, once with five one-way cuts, then `hostile`, `jobs` and the recorder of mounts, for 50 to 80 s each |
 | a full window | Exactly 248 updates in flight: a killed client, killed nodes, a copied home, and a fork with `recover --save-again` |
 | the ledger | Three random runs against a local tree, with paged trees, history that is cold after 1 s, a quota, and nine restarts or wipes each. Then every past state, `restore`, `purge` and `audit` |
 | the upgrade | From `2f4f95cf` and from `bf31d017`, with work before and after, and a wiped node |
@@ -31,7 +31,7 @@ A listing of over 1,024 entries also mixed two moments. Its rest now comes from 
 | `get -r`, `sync` | Kills, a full disk, no root, read-only folders and a hard link outside. 19 kinds of change between runs with nothing to do. Three streams with random reads beside them |
 
 **Not tried:** a killed process of the sign-on service, a real provider, a client's loss of power, local disks other than this machine's and tmpfs, S3, and the peak.
-The recorder's `jobs` and that of mounts were stopped before their verdicts. The cache of tags was only read.
+The cache of tags was only read.
 
 ## Doubts
 
