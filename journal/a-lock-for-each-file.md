@@ -40,3 +40,13 @@ While any program on the mount holds a lock, a write takes the whole mutex once,
 The last attempt found that the flags occur in most combinations. That was because they answer two questions. What becomes of the unsaved bytes if another machine saves first is one of
 five states: `clean`, `editing`, `extending`, `appending` and `stuck`. Whether a save has been refused is apart from that, as is whether the file is new.
 `state.go` has every change of state, and all that ends with a draft is one struct, which is cleared as a whole. Before, one flag outlived its draft.
+
+## Checks afterwards
+
+pjdfstest passed its 8,798 cases with `--allow-other`, by default and with `--writeback --stale 1s`. `TestContentsAgainstAModel` passed on 40 new seeds from 66000, and the mount's short tests under the race detector.
+The mounts' recorder, which now also edits an image in place, held with seed 66031 on four workloads.
+
+**With all workloads, seed 66032 broke one rule once in 19,367 calls.** A `close` failed with `EIO` for another program's lost lock, as it should, but no copy of its file was kept.
+That program had closed a locked file 0.4 s before it began to write, while a node was being wiped. We think that the release was still under way, so that `keepIfBystander` took the draft for work under a lock. That is not confirmed, and not fixed.
+
+The recorder as it was first written, with seed 66033, broke only its old rule "patience", once: an append failed just as its paused mount found a lock lost.
