@@ -52,7 +52,7 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 		left   = structuresOf(items)
 		opened int // of those
 	)
-	wr.foresight.isBehind = began.Sub(wr.foresight.ended) < idleGap
+	wr.foresight.begin(began)
 	defer func() { wr.foresight.ended = time.Now() }()
 	limits, ages := wr.history.LimitsAndAges()
 	beginNext := func() {

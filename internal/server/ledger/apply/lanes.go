@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"runtime"
 	"time"
 
@@ -23,18 +24,27 @@ func lanesFor(weight int) int {
 	return max(min(weight/laneWeight, maxLanes, runtime.GOMAXPROCS(0)-1), 1)
 }
 
-const (
-	// soonWeight is about as much as is decided while helpers wake.
-	soonWeight = 24
-	// An entry that comes within idleGap of the last one's end was waiting.
-	idleGap = 200 * time.Microsecond
-)
+// soonWeight is about as much as is decided while helpers wake.
+const soonWeight = 24
 
 // A foresight is what a writer guesses of its next work, so that helpers are awake for it. Nothing else depends on it.
 type foresight struct {
-	usualCost int       // for each unit of weight: a moving average
-	ended     time.Time // the last entry
-	isBehind  bool      // this entry was waiting by then, so the next is likely to
+	usualCost    int       // for each unit of weight: a moving average
+	began, ended time.Time // the last entry
+	isBusy       bool      // applying takes over two thirds of the time
+}
+
+func (f *foresight) begin(now time.Time) {
+	f.isBusy = 2*now.Sub(f.ended) < f.ended.Sub(f.began)
+	f.began = now
+}
+
+// lanesAhead returns how many lanes are called beforehand for some weight. They spin until it is due, which is worth the CPU only to a busy writer.
+func (f *foresight) lanesAhead(weight int) int {
+	if !f.isBusy {
+		return 0
+	}
+	return lanesFor(weight)
 }
 
 func (f *foresight) noteCost(s *format.Structure, cost int) {
@@ -49,15 +59,12 @@ func (b *epochBuilder) callLanes(left int) {
 	left = min(left, b.writer.foresight.room(b.cost))
 	if !b.hasCalled && left <= soonWeight {
 		b.hasCalled = true
-		b.writer.lanes.Expect(lanesFor(len(b.Counted) + left))
+		b.writer.lanes.Expect(b.writer.foresight.lanesAhead(len(b.Counted) + left))
 	}
 }
 
 // endingTeam returns the team that stores the epoch, if so many structures are left of its entry.
 func (b *epochBuilder) endingTeam(left int) crew.Team {
 	work := max(len(b.Counted), b.cost/(2*epoch.CostPerWeight)) // in plain updates
-	if left == 0 && b.writer.foresight.isBehind {
-		left = work
-	}
-	return crew.Team{Lanes: &b.writer.lanes, Size: lanesFor(work), Next: lanesFor(left)}
+	return crew.Team{Lanes: &b.writer.lanes, Size: lanesFor(work), Next: b.writer.foresight.lanesAhead(cmp.Or(left, work))}
 }

@@ -21,7 +21,7 @@ func (b *epochBuilder) openAhead(structures []*format.Structure) (count int) {
 	}
 	team := crew.Team{Lanes: &b.writer.lanes, Size: lanesFor(weight)}
 	if weight <= soonWeight {
-		team.Next, b.hasCalled = lanesFor(b.Weight+weight), true
+		team.Next, b.hasCalled = b.writer.foresight.lanesAhead(b.Weight+weight), true
 		team.Expect(team.Next)
 	}
 	b.before.Version.OpenAhead(&b.walk, waysOf(structures[:count]...), team)
