@@ -120,8 +120,8 @@ type Store struct {
 	restEnded      chan struct{}
 	refilling      refilling
 	refills        refills
-	walking        longLock   // keeps compaction from moving blocks past a round of repair
-	freeing        sync.Mutex // is held by whatever compacts, and throughout a sweep
+	walking        longLock // keeps compaction from moving blocks past a round of repair
+	freeing        longLock // is held by whatever compacts, and throughout a sweep
 	owesCompaction atomic.Bool
 	counts         counts
 
@@ -160,7 +160,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
 	}
 	s := &Store{
-		Config: c, fs: fs, disk: disk, timing: t, walking: make(longLock, 1),
+		Config: c, fs: fs, disk: disk, timing: t, walking: make(longLock, 1), freeing: make(longLock, 1),
 		intake:       semaphore.NewWeighted(intakeBytes),
 		inbound:      wire.NewMemoryBudget(arrivalBytes),
 		fromNodes:    wire.NewMemoryBudget(copyBytes).WithSmall(smallCall, smallCallBytes),
@@ -311,3 +311,12 @@ type longLock chan struct{}
 
 func (l longLock) Lock()   { l <- struct{}{} }
 func (l longLock) Unlock() { <-l }
+
+func (l longLock) TryLock() bool {
+	select {
+	case l <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
