@@ -60,7 +60,15 @@ Replies were shared out between reads and saves by estimate. An operation takes 
 
 Raw calls had been meant for devices too, but the wrapper that counts their bytes hid the socket. So did one of the load tool's, and removing that is its only change.
 
-**Together they gain little.** One pair of runs had 206 + 172 µs before the first three and the raw calls, and 199 + 159 after, but the first of them was the machine's first large run.
+**Together they gain about 2%, which is hardly more than the noise.** These ran in turn on a new trace, after a warm-up. `671874bd` also has the day's work on applying.
+The host took 1 to 10% of the cores' time, so the p99s are about twice those of a quiet one.
+
+| the peak | code | reads' p99, ms | saves' p99 | µs on devices | on nodes |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 users | `47ab0298` | 47, 34, 37 | 67, 47, 52 | 234, 235, 237 | 167, 171, 172 |
+| | `bf31d017`, before these changes | 42, 27, 18 | 51, 38, 22 | 211, 218, 214 | 153, 159, 161 |
+| | `671874bd` | 28, 27, 23 | 40, 32, 29 | 210, 211, 210 | 159, 156, 157 |
+| 4,000 users, one run | `671874bd` | 29 | 44 | 241 | 167 |
 
 ## What was tried or counted, and left
 
@@ -116,4 +124,5 @@ A read waits for one sync and a save for two, and each is a promise. The second 
 - **No row of the account is over a sixth.** If waking threads and allocating cost nothing at all, an operation would still take 280 µs.
 - Half of the reads have a reply to themselves. Each such reply needs a signature's check, about 100 hashes, a message each way and a sync.
 - **At a quarter of the peak, the slow reads are those that are ordered slowly.** The 4% that spent over 4 ms at their nodes took 4.3 ms to be ordered, against 2.1 for all, and 0.4 to be answered. Five logs share one disk there.
-- The p99 of a short run can be that of its first quarter of a second, which was 92 and 121 ms in two profiled runs, against 13 to 50 later. A node learns only once a second that it is crowded, and which devices are too busy to vouch. We did not find out whether that is the cause.
+- **The p99 of a short run is largely that of its first quarter of a second**, in which an idle cluster meets the whole peak. That slice had 47 to 79 ms in all nine runs with 1,000 users, with old and new code alike.
+  With 4,000 users it had 79 ms, the next five 15 or 16, and the whole run 29. A node learns only once a second that it is crowded, and which devices are too busy to vouch, and the load tool starts with no workers. We did not find out which of those matters.
