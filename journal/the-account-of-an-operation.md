@@ -61,7 +61,7 @@ Replies were shared out between reads and saves by estimate. An operation takes 
 Raw calls had been meant for devices too, but the wrapper that counts their bytes hid the socket. So did one of the load tool's, and removing that is its only change.
 
 **Together they gain about 2%, which is hardly more than the noise.** These ran in turn on a new trace, after a warm-up. `671874bd` also has the day's work on applying.
-The host took 1 to 10% of the cores' time, so the p99s are about twice those of a quiet one.
+The host took 1 to 5% of the cores' time. On a quiet one, and another trace, one run with the first three changes and the raw calls had p99s of 13 and 16.
 
 | the peak | code | reads' p99, ms | saves' p99 | µs on devices | on nodes |
 | --- | --- | --- | --- | --- | --- |
