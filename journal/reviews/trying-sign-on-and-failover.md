@@ -12,7 +12,7 @@ Sign-on was tried through its package, with a mock provider, and the rest with t
 | leak | `TestALentTokenDoesNotOpenALaterDirectoryOfItsMakers` | As the first, where the service's user is named as a reader | **open** |
 | wrong answer | `TestALeaverWhoseNameIsAWholeAddressStaysOut` | `user sync` took two names for one person, and a sign-on did not | fixed |
 | stale answer | `rotated-empty-log-stops-growing-among-many-open-files` | All empty files have one hash | fixed |
-| wrong outcome | `save-again-leaves-a-directory-empty-that-it-has-made-anew` | What was cleared is put back only at a free name. The recorder's `recovery` found it, with seed 4141, and `2f4f95cf` has it too | **open** |
+| wrong outcome | `save-again-leaves-a-directory-empty-that-it-has-made-anew` | What was cleared is put back only at a free name. The recorder's `recovery` found it, with seed 4141, and `2f4f95cf` has it too | fixed |
 
 A listing of over 1,024 entries also mixed two moments. Its rest now comes from the same version.
 
@@ -47,5 +47,5 @@ The threat model's edge is still "what was in flight". It is wider only for a pr
 
 ## Changes of tests
 
-Agreed: the new counts of a replay, the twin test of the tries, a model that joined the slow tier, a heading of an export, and repair's upper bounds, which only fake time now judges.
+Agreed: the new counts of a replay, the twin test of the tries, a model that joined the slow tier, a heading of an export, `ESTALE` for a listing that outlasts its version, and repair's upper bounds, which only fake time now judges.
 Not agreed: deleting the guard of private directories. It is back.
