@@ -11,7 +11,7 @@ keep the guarantee: a stale answer, or a second holder of a lock, means a fork.
 The hard part is the dead holder. Somebody must say that its term has passed, and neither the servers nor any one user can be
 believed about that. The design came from a randomized model, in which the obvious scheme (the writer waits, and signs that it did) fails
 as soon as one user helps the servers. So the state has a clock: `aged` in each structure, and `ripe` and `forced` in each header.
-[The protocol](../docs/protocol.md#13-leases-and-locks) has the rules. This entry is about where the code left that design, and what went wrong.
+[The protocol](../spec/protocol.md#13-leases-and-locks) has the rules. This entry is about where the code left that design, and what went wrong.
 
 ## What differs from the design
 

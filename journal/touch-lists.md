@@ -1,7 +1,7 @@
 # Touch lists in place of bases
 
 Date: 2027-01-10. Status: current. It replaces the bases and second tickets of [pins.md](pins.md) and [pins-at-the-nodes.md](pins-at-the-nodes.md).
-[The protocol](../docs/protocol.md#touch-lists) has the rules.
+[The protocol](../spec/protocol.md#touch-lists) has the rules.
 
 ## The problem
 

@@ -11,7 +11,7 @@ so a lease often never learnt its ancestors: even nearby, a Go build with nothin
 1. A mount's reads say that they are a walk. The first one inside a directory asks for a lease there, and so does a path that ends at one.
 2. A miss under that lease brings the subtree in its witness (query 8), less the directories whose hashes the cache has. Each lease has a credit for that, which hits earn back.
 3. Small files are fetched outwards from the last miss, 96 at a time, up to eight times the bytes that were read.
-4. Beside a writer the lease is partial ([protocol.md](../docs/protocol.md#partial-leases)).
+4. Beside a writer the lease is partial ([protocol.md](../spec/protocol.md#partial-leases)).
 5. What leases knew is dumped at unmount. It is only ever joined to a witness by hash, so it needs no trust and no date.
 6. `--stale` takes a listing from the lease's cache if the hash is that of its view.
 

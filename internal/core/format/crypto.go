@@ -1,5 +1,5 @@
 // Package format defines everything that Forkguard hashes or signs. It knows
-// no network, disk or clock. docs/protocol.md describes the same layouts.
+// no network, disk or clock. spec/protocol.md describes the same layouts.
 package format
 
 import (

@@ -16,7 +16,7 @@ import (
 
 // -update spares editing the vectors by hand; no gain was measured. It is off because the test then accepts any
 // change of the protocol's bytes. Give it only after one that was meant. No journal entry is about it; see
-// docs/protocol.md.
+// spec/protocol.md.
 var update = flag.Bool("update", false, "write testdata/vectors.txt anew")
 
 type vectors struct{ strings.Builder }
@@ -33,7 +33,7 @@ func (v *vectors) hash(name string, h format.Hash) { v.put(name, &h) }
 func TestVectors(t *testing.T) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	v := new(vectors)
-	v.WriteString("# Test vectors for docs/protocol.md. Each value is an encoding, in hex.\n")
+	v.WriteString("# Test vectors for spec/protocol.md. Each value is an encoding, in hex.\n")
 
 	v.say("Keys. Devices 0 and 1 are Alice and Bob; 2 and 4 vouch.")
 	v.hash("node.seed", team.Node.Seed())
@@ -113,6 +113,6 @@ func TestVectors(t *testing.T) {
 		fx.Must(0, os.WriteFile(file, []byte(v.String()), 0o644))
 	}
 	if string(fx.Must(os.ReadFile(file))) != v.String() {
-		t.Error("the protocol has changed: describe that in docs/protocol.md, and run this test with -update")
+		t.Error("the protocol has changed: describe that in spec/protocol.md, and run this test with -update")
 	}
 }

@@ -19,7 +19,7 @@ type file struct {
 type state [maxPaths]file
 
 // A model is the sequential meaning of the operations on one board, as
-// docs/protocol.md gives it.
+// spec/protocol.md gives it.
 type model struct {
 	board
 	// reported are the versions that saves have returned. No other update made those.
