@@ -8,7 +8,7 @@ Sealing first made two notes prove any fork. But each result then waited for a s
 At the peak, the p99 of reads went from 12 to 95 ms, and with 4,000 users from 26 to 301.
 
 A seal does one thing for a note: it leaves a mark on the device's own branch, which the other branch lacks. Pins turn that round. The **nodes** promise the mark, in the reply that carries the result,
-and a branch that lacks it convicts them. [docs/protocol.md](../spec/protocol.md#pins) has the rules, and `model/pins` searches small cases.
+and a branch that lacks it convicts them. [spec/protocol.md](../spec/protocol.md#pins) has the rules, and `model/pins` searches small cases.
 
 ## Simpler designs that fail
 
