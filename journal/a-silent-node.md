@@ -50,6 +50,8 @@ The first row is the gain of the leader's part alone, and the fourth that of the
 - **In three runs of eight, waits rose to 350 to 500 ms just after the node came back.** A voter stayed ready however far behind it was, so devices that chose it waited while it caught up.
   It learnt how far the leader was only from a message that is left out on fast networks. The simulation shows that fault, and `raftlog/level.go` mends it.
 
+With both mended, four more runs had no wait of over 31 ms at the 99th percentile after the node came back. The longest read took 219 to 239 ms in three of them, and 1.6 s in the fourth. The two were not timed apart.
+
 ## A device's window
 
 At three times the peak, 40 nodes refused work while applying was half idle. The first guess was the nodes' scheduler, which gives saves half of the time.
