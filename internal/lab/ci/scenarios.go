@@ -15,7 +15,7 @@ import (
 // Lines that mark a script.
 const (
 	openBugMark = "# Open bug: expected to fail."
-	loneMark    = "# Runs alone: it loads the whole machine."
+	loneMark    = "# Runs alone: " // and why
 )
 
 var limited = []string{"timeout", "--kill-after", "30", "420"}
@@ -56,7 +56,7 @@ func (p *plan) scripts(program string) (jobs []*job, err error) {
 		j := job{stage: "scenarios", name: strings.TrimSuffix(filepath.Base(path), ".sh"), files: onDisk, ownMounts: true,
 			args:  slices.Concat(limited, []string{"bash", path, program}),
 			judge: func(code int, _ string) verdict { return judgeScript(code, isOpen) }}
-		if slices.Contains(lines, loneMark) {
+		if slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, loneMark) }) {
 			j.class = lone
 		}
 		jobs = append(jobs, p.known(j))

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Three nodes, and an old snapshot. A colleague stops working, and the administrator goes on alone until the epoch of his last vouch has
 # been freed. The cluster must work after a restart of all nodes. CONTROL=1: the colleague reads something just before the restart.
+# Runs alone: three commands must follow each other within a 32nd of the retention period, or the read brings a seal.
 . "$(dirname "$0")/nodes.bash"
 found 0 1 2
 for n in 0 1 2; do echo 'warm_history = "1s"' >>$T/n$n/node.toml; done

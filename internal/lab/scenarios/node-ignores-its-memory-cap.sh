@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A node must keep within its container's memory, under load and when its tree is filled. No real control group is made:
 # memory.max is a file in a private mount namespace, and the nodes' anonymous memory is compared with it.
+# Runs alone: its load is refused where the nodes get no CPU.
 . "$(dirname "$0")/lib.bash"
 
 # load_under MIB FILES: fails the script if a node takes more, and returns the exit code of the load.
