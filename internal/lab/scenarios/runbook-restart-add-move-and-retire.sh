@@ -1,5 +1,5 @@
 #!/bin/bash
-# The steps under "Forty nodes" in docs/operating.md, one after another on three nodes: a rolling restart,
+# The steps under "Changing the nodes" in docs/operating.md, one after another on three nodes: a rolling restart,
 # adding a node, moving one, retiring one, and replacing a disk whose membership file is lost too.
 . "$(dirname "$0")/runbook.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; save first
