@@ -33,6 +33,7 @@ Independent reviews of the code and the tests, and records of checks against the
 - [A heap that seemed to grow with the number of jobs](a-heap-that-seemed-to-grow-with-jobs.md)
 - [One list of promises](one-list-of-promises.md)
 - [The campaign and all recorders, at 6944dbc0](the-last-check-after-c5aac43.md)
+- [The campaign's runs up to 6944dbc0, and what it found](the-campaigns-runs.md)
 - [The recorders' rule of patience contradicts the promise on rewrites](patience-contradicts-the-promise-on-rewrites.md)
 - [A review of the tests that changed after 764f3a3, and of open bugs](reviewing-the-tests-that-changed-after-764f3a3.md)
 - [A review of the tests that changed after 939509c, and of open bugs](reviewing-the-tests-that-changed-after-939509c.md)

@@ -48,7 +48,7 @@ The results up to c5aac43 rested on runs of several ages:
 - **With tokens**: [the runs below](#the-last-runs), and at f06cdb4c the Go tests in the rows from 215 on. Those were matched to their promises by name. Their scenarios were left to CI.
 - **Before tokens** ([that check](checking-the-promises-with-pins.md)): the other profiles but `power`, at 91079636 or later, and at 4fdef4f9 the Go tests in rows 192 to 214. `RESULTS.md` had those runs at a763ddef.
 - **Before pins** ([those runs](checking-the-promises-after-the-redesigns.md)): at 42b3166 or later, the tests in rows 161 to 191, and in 10, 17, 25, 27, 31, 32, 34, 36, 39, 60, 80, 82, 83, 85, 94, 97, 113, 122, 131, 132, 137, 139, 140, 142, 143, 144, 149, 150, 154, 155. Those were matched to their promises by name, and not read.
-- **Older**: `power` and [the campaign](../../docs/testing.md#what-was-run), as far as these rows rest on them, are of commit e1a6f26. "By hand" is one trial with real processes, at or before that commit.
+- **Older**: `power` and [the campaign](the-campaigns-runs.md#what-was-run), as far as these rows rest on them, are of commit e1a6f26. "By hand" is one trial with real processes, at or before that commit.
   The other rows' tests were read at commit 07f4dc4, or when their last bug was fixed. CI runs them, and they were not run again for those results.
 
 ### The last runs
