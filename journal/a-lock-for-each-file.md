@@ -47,6 +47,10 @@ pjdfstest passed its 8,798 cases with `--allow-other`, by default and with `--wr
 The mounts' recorder, which now also edits an image in place, held with seed 66031 on four workloads.
 
 **With all workloads, seed 66032 broke one rule once in 19,367 calls.** A `close` failed with `EIO` for another program's lost lock, as it should, but no copy of its file was kept.
-That program had closed a locked file 0.4 s before it began to write, while a node was being wiped. We think that the release was still under way, so that `keepIfBystander` took the draft for work under a lock. That is not confirmed, and not fixed.
+That program had closed a locked file 0.4 s before it began to write, while a node was being wiped. `keepIfBystander` took a draft for the lost lock's work if its writer had any lock at all,
+even one that was not lost, or whose release was still under way. The logs leave no other cause, and `TestAWriterWhoseOwnLockIsNotLostGetsACopy` shows this one every time. `2f4f95cf` had it too.
+
+Now a draft goes without a copy only if it is the work of a lock that is lost and still open. Two other places dropped a bystander's draft with no copy, and now keep one: taking a lock on its file, and a refused page of a mapping.
+That page itself is not in the copy. We did not choose to copy every draft, since each lost lock on a database would then fetch all of it into the home.
 
 The recorder as it was first written, with seed 66033, broke only its old rule "patience", once: an append failed just as its paused mount found a lock lost.

@@ -218,6 +218,19 @@ func (n *node) endsWith(l *fileLock) bool {
 	return n.draft != nil && (l.guards(n) || l.lost() && slices.Contains(n.draft.fences, l))
 }
 
+// isWorkUnderLostLock reports whether n's draft is of the file, or from the programs, of a lost lock that they take for held.
+// A lock that is not lost does not count, nor one whose file is closed: its release may lag behind later writes. The caller holds mu.
+func (lt *lockTable) isWorkUnderLostLock(n *node) bool {
+	d := n.draft
+	for _, l := range lt.locks {
+		isUnder := d.locked && n.lockedAs() == l.key.file || slices.Contains(d.holders, l) || slices.Contains(d.employers, l)
+		if isUnder && l.lost() && !l.closed {
+			return true
+		}
+	}
+	return false
+}
+
 // draftsUnder returns the nodes whose drafts end with l.
 func (lt *lockTable) draftsUnder(l *fileLock) (nodes []*node) {
 	lt.mu.Lock()

@@ -54,6 +54,7 @@ type fileLock struct {
 
 	ranges  []client.Range // they stay when the lock is lost, until its owner lets go
 	local   bool           // the file was removed before this was taken, so shared holds nothing
+	closed  bool           // its only handle has ended, so nobody works under it while it is being released
 	node    *node
 	unlocks int    // that are under way
 	pid     uint32 // the process that took it, or 0 if that cannot be seen
@@ -96,6 +97,7 @@ func (l *fileLock) lost() bool {
 
 // add records that l has taken r through a handle. The caller holds mu.
 func (l *fileLock) add(r client.Range, handle uint64) {
+	l.closed = false
 	l.remove(r)
 	l.ranges = including(l.ranges, r)
 	l.through[handle] = including(l.through[handle], r)
@@ -418,9 +420,13 @@ func (lc *locker) showNewest(ctx context.Context, n *node) error {
 		lc.pages.collectPages(ctx, n) // What becomes of the truncation depends on what was written after it.
 	}
 	err := n.with(ctx, func() error {
+		isLost := n.draft != nil && n.draft.lostItsLock()
+		if isLost {
+			lc.versions.keepIfBystander(n)
+		}
 		lc.mu.Lock()
 		gone := n.gone
-		if n.draft != nil && n.draft.lostItsLock() {
+		if isLost {
 			n.dropFenced()
 		}
 		lc.mu.Unlock()
@@ -821,6 +827,7 @@ func (lc *locker) unlockHandle(handle uint64) {
 		}
 		if len(l.through) == 1 {
 			ranges = []client.Range{client.WholeFile(false)} // That cannot be refused.
+			l.closed = true
 		}
 		unlocks = append(unlocks, lc.startUnlock(l, ranges...))
 	}

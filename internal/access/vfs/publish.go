@@ -84,6 +84,9 @@ func (d *draft) isRotatedBy(thread uint32) bool {
 // closes the file. So the rest of the draft is dropped too, and all who may have written them will hear. The caller holds no lock.
 func (sv *saver) loseMapped(n *node, by author, cause error) {
 	_ = n.with(sv.life, func() error { // fails only if the mount has ended
+		if errors.Is(cause, client.ErrLockLost) {
+			sv.versions.keepIfBystander(n)
+		}
 		sv.mu.Lock()
 		defer sv.mu.Unlock()
 		if cause != errDropped {
@@ -119,8 +122,7 @@ func (sv *saver) keepOrphan(n *node, cause error) {
 // keepIfBystander comes before n's draft is dropped for a lost lock, with which its writers may have had nothing to do. The caller holds n's lock.
 func (vs *versions) keepIfBystander(n *node) {
 	vs.mu.Lock()
-	d := n.draft
-	isBystander := d != nil && !d.locked && len(d.holders)+len(d.employers) == 0
+	isBystander := n.draft != nil && !vs.locks.isWorkUnderLostLock(n)
 	vs.mu.Unlock()
 	if isBystander {
 		vs.keepCopy(n, client.ErrLockLost)
