@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
@@ -113,9 +114,9 @@ func TestANodeWithoutS3FindsAnUpdatesBlocksThatAreOnlyThere(t *testing.T) {
 }
 
 // clusterWithOneS3Node returns one whose last node alone has S3, and has saved some blocks there.
-func clusterWithOneS3Node(t *testing.T) (c *cluster, only *testNode, blocks [][]byte) {
+func clusterWithOneS3Node(t *testing.T, options ...func(*cluster)) (c *cluster, only *testNode, blocks [][]byte) {
 	_, config := memorys3.Start(t)
-	c = newCluster(t, 3)
+	c = newCluster(t, 3, options...)
 	c.s3 = &S3Config{Config: config}
 	only = c.add()
 	blocks, _ = someBlocks(5, 100)
@@ -154,7 +155,8 @@ func TestTheLastNodeWithS3IsNotDrainedUntilAnotherHasIt(t *testing.T) {
 // The others' count is what lets a node that is down be removed without --force.
 func TestNobodyMakesUpForTheLastNodeWithS3WhileItIsDown(t *testing.T) {
 	t.Parallel()
-	c, only, blocks := clusterWithOneS3Node(t)
+	// A count leaves out a node whose last ping was late, as it may be on a busy machine.
+	c, only, blocks := clusterWithOneS3Node(t, func(c *cluster) { c.timing.ping = time.Hour })
 	names := []format.Hash{format.BlockHash(blocks[0])}
 	c.wantHealth(c.nodes[0], names, Whole)
 	only.State = format.NodeDraining
