@@ -54,6 +54,9 @@ A third run lost 1,247 s, and timed out while it was setting up.
 
 ## What stands in the way
 
+- A lent token still opens a private directory that is made later inside its paths, if the service's user is a reader (`TestALentTokenDoesNotOpenALaterDirectoryOfItsMakers`). The service cannot prevent that:
+  whoever makes the directory gives its keys to every token that covers it (`needsZone`), and a revocation would come after the leak. A fix needs a field in the signed `TokenGrant` which limits a token to the zones of its own paths.
+  `needsZone`, and the verified state's checks of a job and of the keys that it is given, must honour that field, so it needs a new version of apply. `TokenSpec` then offers it, and the service always sets it. This has not been tried.
 - Leavers are revoked one after another, and each waits two seconds for the old keys to lapse. Hundreds at once need a call in `client` that revokes many users in one step.
 - Only glewlwyd has been tried. The examples for GitHub Actions, GitLab and Kubernetes have never run there.
 - Another account on the person's machine can listen on the port first, and catch the code of a link that it has sent her.
