@@ -164,6 +164,7 @@ func (t *target) write(ctx context.Context, temp, name string, f *client.File, t
 	}
 	err = cmp.Or(out.err, err)
 	return onDisk(t.Observer, func() error {
+		out.starts.Wait() // or the file would stay open, and locked, after it has been closed
 		if err != nil && file.isWorthKeeping(ctx, err, out.offset) {
 			file.Close()
 			return err
@@ -207,6 +208,7 @@ type sparseWriter struct {
 
 	unstarted  int64 // bytes since the disk was last told to begin
 	isStarting atomic.Bool
+	starts     sync.WaitGroup
 }
 
 // startEvery is how much is written before the disk is told to begin on it. Otherwise it would idle until the sync.
@@ -221,10 +223,10 @@ func (w *sparseWriter) Write(p []byte) (int, error) {
 	}
 	if w.unstarted += int64(len(p)); w.unstarted >= startEvery && w.isStarting.CompareAndSwap(false, true) {
 		w.unstarted = 0
-		go func() {
+		w.starts.Go(func() {
 			defer w.isStarting.Store(false)
 			durable.StartWriting(w.file)
-		}()
+		})
 	}
 	w.offset += int64(len(p))
 	w.observer.Advanced(int64(len(p)))
