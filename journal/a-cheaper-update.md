@@ -20,7 +20,7 @@ So the work was to have fewer passes, and to overlap the waits in those that are
 | One lane for the files, and one for the registry | It gains under two times. About one update in fourteen reads both, or is refused by the other lane, and stops them. |
 | Decide on a flat map, and edit the tries afterwards in one batch | The cheapest by far, but an update's cost is the depth of its leaves just then. That decides results and where an epoch ends, so it needs new rules of apply. |
 
-Instead all that is not a decision has left that goroutine. Deciding now takes 12 to 13 µs in short runs, and 18 in long ones. The earlier entry had 32, on another host. So no header can depend on a lane.
+Instead the work that is not a decision is shared among lanes, so no header can depend on them. Deciding now takes 12 to 13 µs in short runs, and 18 in long ones. The earlier entry had 32, on another host.
 
 ## The changes
 
