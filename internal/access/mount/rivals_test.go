@@ -100,7 +100,7 @@ func loseAClaim(t *testing.T) bool {
 	local := t.TempDir()
 	check(t, unix.Mkfifo(local+"/go", 0o600))
 	pipe := open(t, local+"/go", os.O_RDWR)
-	dir := deferWork(t, c, m.dir, `mkdir first; set -C; exec 3>claimed; set +C; printf $$ >`+local+`/holder
+	dir := deferWork(t, c, m.dir, firstAlone+`set -C; exec 3>claimed; set +C; printf $$ >`+local+`/holder
 		(set +e; read -r <`+local+`/go; /bin/echo alice >&3; echo $? >`+local+`/status$$) >/dev/null 2>&1 &`)
 	check(t, m.Process.Signal(unix.SIGSTOP))
 	defer m.Process.Signal(unix.SIGCONT)

@@ -50,6 +50,9 @@ func deferWork(t *testing.T, c *cluster.Cluster, root, script string) (name stri
 	return ""
 }
 
+// firstAlone sends one change to the paused node, and lets the queue stop gathering. Later changes wait behind it.
+const firstAlone = `mkdir first; sleep 0.2; `
+
 const someWork = `mkdir new; echo text >new/temp; mv new/temp new/f; chmod 600 new/f; ln -s new/f link
 	rm old1; echo newer >old2; (set -C; echo mine >lock); test "$(cat link old2 | xargs)" = 'text newer'`
 
@@ -89,8 +92,7 @@ func TestWorkUnderALostLeaseIsKeptAndReported(t *testing.T) {
 	m := startMount(t, c.Home("alice"), "--writeback")
 	b := startMount(t, c.Home("bob")).dir
 	write(t, b+"/original", "")
-	// The first change may be on its way to the node. The others wait behind it.
-	dir := deferWork(t, c, m.dir, `mkdir first; echo precious >old3; `+someWork)
+	dir := deferWork(t, c, m.dir, firstAlone+`echo precious >old3; `+someWork)
 	check(t, m.Process.Signal(syscall.SIGSTOP))
 	defer m.Process.Signal(syscall.SIGCONT)
 	check(t, c.Heal(t.Context()))
@@ -126,7 +128,7 @@ func TestRemovalsWorkAgainAfterALostLeaseWithNobodysHelp(t *testing.T) {
 	m := startMount(t, c.Home("alice"), "--writeback")
 	b := startMount(t, c.Home("bob")).dir
 	write(t, b+"/unrelated", "")
-	dir := deferWork(t, c, m.dir, `mkdir first; `+someWork)
+	dir := deferWork(t, c, m.dir, firstAlone+someWork)
 	check(t, m.Process.Signal(syscall.SIGSTOP))
 	defer m.Process.Signal(syscall.SIGCONT)
 	check(t, c.Heal(t.Context()))
@@ -174,7 +176,7 @@ func TestTheNextCommandSavesWhatAMountHasLeftDeferred(t *testing.T) {
 func TestWhatAKilledMountHasLeftUndoesNoLaterSave(t *testing.T) {
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("alice"), "--writeback")
-	dir := deferWork(t, c, m.dir, `mkdir first; echo early >early; echo precious >old3; rm old4`)
+	dir := deferWork(t, c, m.dir, firstAlone+`echo early >early; echo precious >old3; rm old4`)
 	m.stop(syscall.SIGKILL)
 	check(t, c.Heal(t.Context()))
 	b := startMount(t, c.Home("bob")).dir
