@@ -29,7 +29,7 @@ func testAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent(t *testing.T) {
 		defer interrupt()
 		errGaveUp := errors.New("she gave up")
 		hasTried := false
-		alice.is(alice.ChangeRule(ctx, "/deals", func(rule *client.Rule, _ bool) error {
+		err := alice.ChangeRule(ctx, "/deals", func(rule *client.Rule, _ bool) error {
 			if !hasTried {
 				hasTried = true
 				rule.Readers = who("alice", "carol")
@@ -39,7 +39,11 @@ func testAFailedAttemptToAddAReaderOutdatesTheKeyThatItSent(t *testing.T) {
 				interrupt()
 			}
 			return errGaveUp
-		}), errGaveUp)
+		})
+		// The second try runs beside the caller's wait, which may notice the interruption first.
+		if !isInterrupted || !errors.Is(err, context.Canceled) {
+			alice.is(err, errGaveUp)
+		}
 	}
 
 	sent := newestKey()
