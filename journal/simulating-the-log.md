@@ -3,7 +3,7 @@
 2027-01-05. `node/order` adds rules of its own to Raft, and its worst bugs had been found by reading
 ([rejoining](rejoining-with-an-old-disk.md), [fewer hops](fewer-hops.md)). Its random fault test runs in real
 time, takes about 20 seconds for one cluster, and cannot repeat a failure.
-[testing.md](../docs/testing.md#simulating-the-ordering-log) has the commands for the simulation.
+[testing.md](../internal/lab/README.md#simulating-the-ordering-log) has the commands for the simulation.
 
 ## Options
 

@@ -10,7 +10,7 @@ Applying in lanes, and a tip that sessions read without that lock, would each ha
 
 ## The decision
 
-Twelve types, each with its own data, in fourteen packages whose imports point one way. [The map of the code](../docs/code.md#the-parts-of-a-ledger) lists them.
+Twelve types, each with its own data, in fourteen packages whose imports point one way. [The map of the code](../internal/server/ledger/README.md#the-parts-of-a-ledger) lists them.
 `Ledger` only holds them. The largest are `tip.History` (75 methods), `archive.Past` (59) and `store.DB` (53).
 Nothing that is stored, hashed or sent has changed. No speed was measured: the steps of applying and replying are the same, but for one more pointer to follow.
 

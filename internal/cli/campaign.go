@@ -30,7 +30,7 @@ func newCampaign(a *app) *cobra.Command {
 		Short: "Break and corrupt clusters under load, and check every promise",
 		Long: `Start clusters of real processes, load them through the client, inflict faults
 and attacks, and check all that the clients sent and got back. A cluster that
-fails is left in --dir with its record. See docs/campaign.md.
+fails is left in --dir with its record. See internal/lab/campaign/README.md.
 
 With --watch it starts and breaks nothing: it loads and checks the running cluster
 that --home administers, in /work and /keys, while you break it. The users that it

@@ -1,6 +1,6 @@
 # The campaign's runs up to 6944dbc0, and what it found
 
-Runs of [the campaign](../../docs/campaign.md), the recorders and the simulation, all from before 2f4f95cf.
+Runs of [the campaign](../../internal/lab/campaign/README.md), the recorders and the simulation, all from before 2f4f95cf.
 
 ## What was run
 

@@ -48,7 +48,7 @@ type Options struct {
 	Only    []int // start just these, and do not wait for them
 	// Temporary nodes end when this process does, however it ends.
 	// So a killed test leaves none behind; no gain was measured. It is off because the nodes of "dev up" must
-	// outlive that command. Turn it on in tests and tools. No journal entry is about it; docs/testing.md describes
+	// outlive that command. Turn it on in tests and tools. No journal entry is about it; lab/README.md describes
 	// the lab.
 	Temporary bool
 	// S3, if set, holds the blocks. campaign.Options says when to set it.

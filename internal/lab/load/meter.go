@@ -118,7 +118,7 @@ func kilobytes(file, label string) int64 {
 // Real users do not share a heap, but here each collection walks the state of
 // thousands and delays them all. GOGC and GOMEMLIMIT overrule it.
 // That saves memory, by an amount that was not measured, but the collections then count as latency. So set them
-// only if the machine would run out. No journal entry is about them; see docs/benchmarks.md.
+// only if the machine would run out. No journal entry is about them; see lab/load/README.md.
 func roomyHeap(ops int) (restore func()) {
 	runtime.GC()
 	free := kilobytes("/proc/meminfo", "MemAvailable:")

@@ -44,7 +44,7 @@ type Options struct {
 	SplitCores bool          // the replay gives the Servers cores of their own
 	// QuickCheck has the final check read only the files that changed. The time saved was not measured. It is off
 	// because it would miss the loss of any other file's contents. Turn it on to measure speed on a large tree. No
-	// journal entry is about it; see docs/benchmarks.md.
+	// journal entry is about it; see lab/load/README.md.
 	QuickCheck bool
 
 	Progress Progress

@@ -53,8 +53,8 @@ var whyNoFUSE = sync.OnceValue(func() error {
 
 // CannotRun skips a test. With FORKGUARD_NO_SKIP set, as in CI, it fails instead.
 // That keeps the mount from going untested unnoticed; no gain was measured. It is off so that "go test" passes
-// without FUSE or the tools. Set it wherever those should be present. No journal entry is about it; see "How it is
-// tested" in docs/mount.md.
+// without FUSE or the tools. Set it wherever those should be present. No journal entry is about it; see "Testing
+// the mount" in lab/README.md.
 func CannotRun(t *testing.T, why any) {
 	t.Helper()
 	if os.Getenv("FORKGUARD_NO_SKIP") != "" {

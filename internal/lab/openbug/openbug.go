@@ -13,8 +13,8 @@ import (
 // function itself, where .ci/scenarios looks for it.
 //
 // FORKGUARD_OPEN_BUGS runs such tests, to see whether their bugs still show; no gain was measured. It is off
-// because they fail. Set it while working on one of those bugs. No journal entry is about it; see "Scenarios, and
-// tests of open bugs" in docs/testing.md.
+// because they fail. Set it while working on one of those bugs. No journal entry is about it; see "Writing a
+// scenario" in lab/README.md.
 func Expect(t *testing.T) {
 	t.Helper()
 	if os.Getenv("FORKGUARD_OPEN_BUGS") == "" {

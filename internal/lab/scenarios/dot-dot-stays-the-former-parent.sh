@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Another machine moves a program's working directory. Linux asks no file system about "..", so that stays the former parent, which is a limit in docs/mount-details.md.
+# Another machine moves a program's working directory. Linux asks no file system about "..", so that stays the former parent, which is a limit in spec/posix.md.
 # Names in the directory must follow it, and once the program has entered it by its new path, so must ".." and getcwd.
 # See journal/bugs/dot-dot-reaches-no-mount.md.
 . "$(dirname "$0")/two.bash"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# With honest servers that are all up, a save must not fail (docs/campaign.md: "Every call must succeed").
+# With honest servers that are all up, a save must not fail (internal/lab/campaign/README.md: "Every call must succeed").
 # Here a program submits an update and crashes before it has the answer. The update will meet a dead device's lease.
 # The next run on that home saves an unrelated file, which must succeed.
 . "$(dirname "$0")/lib.bash"

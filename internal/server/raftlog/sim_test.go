@@ -20,7 +20,7 @@ import (
 
 // The simulation runs whole clusters of real Logs on a host (host.go) whose
 // scheduler, clock, network, disks and random numbers all follow from one seed.
-// docs/testing.md says how to run it.
+// internal/lab/README.md says how to run it.
 
 var (
 	simFirst    = flag.Uint64("sim-first", 0, "the first seed of TestSimulation")

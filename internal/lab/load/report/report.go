@@ -14,7 +14,7 @@ import (
 const FailedMS = float64(failedLatency / time.Millisecond)
 
 // A Report is the result of replaying one trace on one system.
-// docs/benchmarks.md defines the figures.
+// lab/load/README.md defines the figures.
 type Report struct {
 	System      string  `json:"system"`
 	Trace       string  `json:"trace"`
