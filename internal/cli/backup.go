@@ -60,7 +60,7 @@ every one from the same backup, and start them. If some will not come back, use
 it catches up.
 
 Devices that worked after the backup was made will see a rollback, and raise an
-alarm, until an administrator goes on from the backup: see docs/history.md.`,
+alarm, until an administrator goes on from the backup: see docs/backup.md.`,
 		Example: "  forkguard node restore /var/lib/forkguard /mnt/backup/forkguard",
 	})
 	cmd.Flags().BoolVar(&ownShare, "own-share", false, "take only this node's share of the blocks; safe if at most two of the backup's nodes are gone")

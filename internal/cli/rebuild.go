@@ -82,7 +82,7 @@ func afterRebuild(r serve.Rebuild) string {
 	case !r.Apply:
 		return "Nothing was changed. To go on, run this again with --yes."
 	case r.Backup != "":
-		return "Start this node. Then go on as after any restore: see docs/history.md."
+		return "Start this node. Then go on as after any restore: see docs/backup.md."
 	}
 	return "The nodes are starting as the new cluster. Drain and remove each lost node, and run 'forkguard check'."
 }

@@ -31,7 +31,7 @@ The next tester found that a restore which is rehearsed beside the live cluster 
 
 `membership` is at version 2. Version 1 is read, and older programs refuse the new one.
 `resume` can wait five seconds for a node that does not answer, and then leaves its address as it is.
-A tester of the servers' fixes found that the new digest keeps a node from becoming ready beside nodes of an earlier program. So this upgrade [needs a stop of all nodes](../../docs/history.md#old-formats).
+A tester of the servers' fixes found that the new digest keeps a node from becoming ready beside nodes of an earlier program. So this upgrade [needs a stop of all nodes](../../docs/upgrading.md#old-formats).
 That tester also found that a `membership` file with no list of retired nodes was refused. It is now read.
 
 ## Every node at a new address

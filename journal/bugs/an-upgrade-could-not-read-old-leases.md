@@ -10,7 +10,7 @@ A [reviewer of the fixes for keys](../reviews/reviewing-keys.md) found this bug.
 
 **The fix.** A renewal and a record of holds without lapsing leases have their old bytes again. An entry of the log says by which rule an update that came too early is treated, so an upgraded node
 makes the epochs that it had shown. The ledger is at version 3, which keeps old programs from taking new data for damage. Every service of a node has a new name, and a client says when it meets another version.
-An old history with a renaming is refused in words, where it would have been set aside as damaged. [history.md](../../docs/history.md#old-formats) lists all the changes.
+An old history with a renaming is refused in words, where it would have been set aside as damaged. [history.md](../../docs/upgrading.md#old-formats) lists all the changes.
 
 **The tests.** `TestFrozenDataStaysReadable`, whose `v2` was written by `17496af` with a lease, a lock and a renewal in a journal, and `internal/server/ledger/version_test.go`.
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Three nodes restore one backup, but one does not come up, so the two others are rebuilt as docs/history.md says.
+# Three nodes restore one backup, but one does not come up, so the two others are rebuilt as docs/backup.md says.
 # When it does come, it must be told that it was left behind, and the working cluster must not be asked to stop or to rebuild.
 # CONTROL=1 has it run once with the others, before the rebuild.
 . "$(dirname "$0")/nodes.bash"

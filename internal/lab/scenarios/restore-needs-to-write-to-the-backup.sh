@@ -1,5 +1,5 @@
 #!/bin/bash
-# All nodes restore at once from one backup, as docs/history.md has them do. That must work, and change nothing in
+# All nodes restore at once from one backup, as docs/backup.md has them do. That must work, and change nothing in
 # the backup, which may be on a medium that cannot be written.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# As restore-keeps-a-wrong-address, but by `node restore` on each node, with the join line that docs/history.md asks for.
+# As restore-keeps-a-wrong-address, but by `node restore` on each node, with the join line that docs/backup.md asks for.
 . "$(dirname "$0")/runbook.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; save a
 "$FG" node backup $T/n0 $T/backup >/dev/null || exit 2

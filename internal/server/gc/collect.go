@@ -1,6 +1,6 @@
 // Package gc frees what has expired: old history in the ledger, and the
 // blocks that nothing refers to any more. Each node collects its own garbage,
-// in rounds. docs/history.md says why that is safe.
+// in rounds. spec/history.md says why that is safe.
 package gc
 
 import (
