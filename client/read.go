@@ -187,7 +187,7 @@ func (v *View) fetch(ctx context.Context, path string) (answer, error) {
 		return a, err
 	}
 	if root := a.Entry.Content.Root; a.block != nil {
-		c.traffic.countBlock(a.block)
+		c.traffic.CountBlock(a.block)
 		c.remember(path, root, a.block)
 	} else if root == hint {
 		a.block = cached
@@ -256,7 +256,7 @@ func (v *View) pages(ctx context.Context, path string) iter.Seq2[*answer, error]
 				yield(nil, err)
 				return
 			}
-			v.client.traffic.countListing(a.Children)
+			v.client.traffic.CountListing(a.Children)
 			hidesAny = hidesAny || len(a.hidden) > 0
 			if !yield(&a, nil) {
 				return

@@ -16,7 +16,7 @@ import (
 // startReporting has the client look for forks with the policy's listeners, until Close.
 func (c *Client) startReporting(o Options) {
 	// Not the client's own, which would show a job's token.
-	endpoint := sync.OnceValue(func() *wire.Endpoint { return wire.NewEndpoint(c.key, c.traffic.dialer(o.Dial)) })
+	endpoint := sync.OnceValue(func() *wire.Endpoint { return wire.NewEndpoint(c.key, c.traffic.Dialer(o.Dial)) })
 	c.report(endpoint, o.Dial == nil)
 }
 

@@ -53,7 +53,7 @@ func (s blockSource) Block(ctx context.Context, h format.Hash, size int, loan *b
 			return block, nil
 		}
 		block, err := f.fetch(ctx, h, size, loan)
-		f.client.traffic.countBlock(block)
+		f.client.traffic.CountBlock(block)
 		switch {
 		case err != nil || s.caching != keepBlocks:
 		case loan == nil:
@@ -133,7 +133,7 @@ func (s blockSource) excerpt(ctx context.Context, h format.Hash, run format.Segm
 	if block == nil {
 		excerpt, err := s.file.fetchExcerpt(ctx, h, run)
 		if s.caching != bypassCache {
-			s.file.client.traffic.countBlock(excerpt.Data)
+			s.file.client.traffic.CountBlock(excerpt.Data)
 		}
 		if err != nil || len(excerpt.Table) > 0 {
 			return excerpt, err

@@ -4,16 +4,10 @@ import (
 	"time"
 
 	"context"
-	"net"
-	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/device/secret"
-	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/sys/dial"
-	"forkguard.dev/forkguard/internal/sys/socket"
+	"forkguard.dev/forkguard/internal/device/meter"
 )
 
 // Status is what a device knows of itself.
@@ -26,11 +20,11 @@ type Status struct {
 
 // Status asks no server.
 func (c *Client) Status() Status {
-	return Status{c.device.Status(), c.traffic.content.Load(), c.traffic.listings.Load()}
+	return Status{c.device.Status(), c.traffic.Content.Load(), c.traffic.Listings.Load()}
 }
 
 // Stats has a histogram for each stage of reads and saves, and counts round trips and syncs.
-type Stats = device.Stats
+type Stats = meter.Stats
 
 // Stats returns the figures that the client keeps adding to.
 func (c *Client) Stats() *Stats { return c.device.Stats() }
@@ -47,51 +41,7 @@ func (c *Client) Nodes(ctx context.Context) []NodeStatus { return c.device.Nodes
 // Traffic returns the bytes on all of this client's sockets, and how many of
 // them, both ways, were for updates.
 func (c *Client) Traffic() (sent, received, saveBytes int64) {
-	return c.traffic.sent.Load(), c.traffic.received.Load(), c.device.SaveBytes()
-}
-
-type trafficCounters struct{ sent, received, content, listings atomic.Int64 }
-
-func (m *trafficCounters) countBlock(block []byte) {
-	m.content.Add(int64(max(len(block)-secret.BlockOverhead, 0)))
-}
-
-func (m *trafficCounters) countListing(children []state.DirEntry) {
-	size := 0
-	for i := range children {
-		size += len(children[i].Value)
-	}
-	m.listings.Add(int64(size))
-}
-
-func (m *trafficCounters) dialer(open wire.DialFunc) wire.DialFunc {
-	if open == nil {
-		open = dial.TCP
-	}
-	return func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := open(ctx, addr)
-		if err != nil {
-			return nil, err
-		}
-		return countingConn{socket.Direct(conn), m}, nil
-	}
-}
-
-type countingConn struct {
-	net.Conn
-	counters *trafficCounters
-}
-
-func (c countingConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.counters.received.Add(int64(n))
-	return n, err
-}
-
-func (c countingConn) Write(p []byte) (int, error) {
-	n, err := c.Conn.Write(p)
-	c.counters.sent.Add(int64(n))
-	return n, err
+	return c.traffic.Sent.Load(), c.traffic.Received.Load(), c.device.SaveBytes()
 }
 
 // LastProgress says when slow work last advanced, for a caller who wants to give up after

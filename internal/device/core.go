@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/pace"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -70,8 +71,8 @@ func newDevice(config Config) *Device {
 	c := &core{config: config, starting: make(semaphore, 1), policyNews: make(chan struct{}, 1)}
 	c.trail = trailWriter{dir: config.Dir}
 	c.session = session{core: c}
-	c.reader = reader{core: c, reads: map[uint64]*readCall{}, readSlots: admission{least: leastReads, most: wire.MaxReads / 4}}
-	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1), admission: admission{least: leastUpdates, most: wire.MaxWindow}}
+	c.reader = reader{core: c, reads: map[uint64]*readCall{}, readSlots: pace.Window{Least: 4, Most: wire.MaxReads / 4}}
+	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1), admission: pace.Window{Least: 1, Most: wire.MaxWindow}}
 	c.lane = serialLane{core: c}
 	c.gate = gate{core: c, confirmingNotes: make(semaphore, 1)}
 	c.sealer = sealer{core: c, sealAfter: drawSealAfter()}
@@ -149,9 +150,9 @@ func (d *core) halt(err error) {
 // failAll ends the wait of every caller but the patient ones. Counted structures stay
 // pending: they are signed, and only a server's answer can settle them.
 func (d *core) failAll(err error) {
-	d.reader.batcher.fail(err) // first, or it could catch the next read of a caller that has been woken
-	d.reader.readSlots.fail(err, d.fatal != nil)
-	d.pipeline.admission.fail(err, d.fatal != nil)
+	d.reader.batcher.Each(func(call *readCall) { call.fail(err) }) // first, or it could catch the next read of a caller that has been woken
+	d.reader.readSlots.Fail(err, d.fatal != nil)
+	d.pipeline.admission.Fail(err, d.fatal != nil)
 	for _, r := range d.reader.reads {
 		r.fail(err)
 	}

@@ -30,7 +30,7 @@ func (se *session) hearDeclined(conn *wire.Conn, d *wire.Declined) {
 		wait := min(time.Duration(d.Milliseconds+1)*time.Millisecond, maxDeclinedWait)
 		wait = wait/2 + rand.N(wait+1) // or all of a node's clients would come back together
 		se.declined = declined{reads: map[uint64]bool{}, retry: time.AfterFunc(wait, func() { se.retryDeclined(conn) })}
-		se.reader.batcher.holdFor(wait)
+		se.reader.batcher.HoldFor(wait)
 	}
 	for _, id := range d.Reads {
 		if se.reader.reads[id] != nil {

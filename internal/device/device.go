@@ -18,6 +18,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/meter"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -66,8 +67,8 @@ type Config struct {
 	// OldPath returns the tags that a rule's path had under an earlier policy, or nil if it cannot tell. It may be nil.
 	OldPath func(ctx context.Context, then *state.Policy, rule *format.Rule) (format.Path, error)
 
-	Activity *Activity // is told when slow work advances, unless it is nil
-	Stats    *Stats    // to add to; the default is one of its own
+	Activity *meter.Activity // is told when slow work advances, unless it is nil
+	Stats    *meter.Stats    // to add to; the default is one of its own
 	OnAlarm  func(*Alarm)
 	Logger   *slog.Logger
 	Clock    func() time.Time // the calendar; the default is time.Now
@@ -99,10 +100,10 @@ func (t semaphore) release() { <-t }
 // on the folder.
 func Open(c Config) (*Device, error) {
 	if c.Activity == nil {
-		c.Activity = new(Activity)
+		c.Activity = new(meter.Activity)
 	}
 	if c.Stats == nil {
-		c.Stats = new(Stats)
+		c.Stats = new(meter.Stats)
 	}
 	c.Window = min(cmp.Or(c.Window, largestWindow), largestWindow)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
@@ -147,8 +148,7 @@ func Open(c Config) (*Device, error) {
 	d.ctx = SealFirst(d.telling, false)
 	d.timer = time.AfterFunc(time.Hour, d.onTimer)
 	d.gate.updateAged(time.Now())
-	d.reader.batcher.timer = time.AfterFunc(time.Hour, d.reader.sendReads)
-	d.reader.batcher.timer.Stop() // or it would keep a closed device in memory
+	d.reader.batcher.Start(d.reader.sendReads)
 	for i, r := range unsettled {
 		d.pipeline.inFlight = append(d.pipeline.inFlight, &signedOp{op: d.verifier.Pending[i], request: r, size: len(codec.Encode(r))})
 	}
@@ -445,4 +445,4 @@ func (d *Device) SaveBytes() int64 { return d.pipeline.saveBytes.Load() }
 func (d *Device) Now() time.Time { return d.config.Clock() }
 
 // Stats returns what the device adds its figures to.
-func (d *Device) Stats() *Stats { return d.config.Stats }
+func (d *Device) Stats() *meter.Stats { return d.config.Stats }

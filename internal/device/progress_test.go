@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/device/meter"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -16,7 +17,7 @@ func TestOnlyHistoryFromBeforeAWaitIsProgress(t *testing.T) {
 		return proof.Epoch{Counted: []format.Counted{{Structure: format.Structure{Op: format.OpSeal, SealedAt: at.UnixNano()}}}}
 	}
 	s.locked(func(d *Device) {
-		d.config.Activity.apparent.Store(nil)
+		d.config.Activity = new(meter.Activity)
 		d.session.noteReplayed([]proof.Epoch{{}, sealedAt(time.Now().Add(time.Second))})
 		if _, apparent := d.config.Activity.Last(); !apparent.IsZero() {
 			t.Error("an empty epoch or a later one is progress")

@@ -116,7 +116,7 @@ func TestReadsThatHaveGatheredAreSplitAmongStructures(t *testing.T) {
 		for range reads {
 			running.Go(func() { d.reader.sendAndAwaitRead(s.ctx, large) })
 		}
-		for d.reader.readSlots.open() < reads {
+		for d.reader.readSlots.Open() < reads {
 			time.Sleep(time.Millisecond)
 		}
 	})
@@ -201,17 +201,22 @@ func TestAFailureWakesNoCallerWhileItCanStillReachNewReads(t *testing.T) {
 	}()
 	id, _ := s.awaitRead()
 	var call *readCall
-	s.locked(func(d *Device) {
-		call = d.reader.reads[id]
-		d.reader.batcher.mu.Lock()
+	s.locked(func(d *Device) { call = d.reader.reads[id] })
+	batcher, isBusy, free := &s.bob.reader.batcher, make(chan struct{}), make(chan struct{})
+	batcher.HoldFor(time.Hour)
+	batcher.Add(&readCall{done: make(chan struct{})}, 2)
+	go batcher.Each(func(*readCall) { // which holds the batcher's lock
+		close(isBusy)
+		<-free
 	})
+	<-isBusy
 	go s.locked(func(d *Device) { d.failAll(ErrTampering) })
 	select {
 	case <-call.done:
 		t.Error("the caller was woken before the gathered reads were failed")
 	case <-time.After(100 * time.Millisecond):
 	}
-	s.bob.reader.batcher.mu.Unlock()
+	close(free)
 	<-failed
 }
 
@@ -223,7 +228,7 @@ func TestANewSessionIsSentEachStructureOnce(t *testing.T) {
 		for range reads {
 			go d.reader.sendAndAwaitRead(s.ctx, leasedStat("a/b/c"))
 		}
-		for d.reader.readSlots.open() < reads {
+		for d.reader.readSlots.Open() < reads {
 			time.Sleep(time.Millisecond)
 		}
 	})

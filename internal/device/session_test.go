@@ -69,3 +69,22 @@ func TestANodeIsNotLeftForTheDevicesOwnDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowAnswersAllowLongerSilence(t *testing.T) {
+	now := time.Now()
+	se := session{lastAnswered: now}
+	for _, c := range []struct{ wait, least, most time.Duration }{
+		{20 * time.Millisecond, silentFor, silentFor},
+		{400 * time.Millisecond, 2 * time.Second, 3 * time.Second},
+		{time.Hour, 2 * time.Second, maxTimeoutScale * silentFor},
+		{20 * time.Millisecond, silentFor, silentFor},
+	} {
+		for range 12 {
+			now = now.Add(c.wait)
+			se.noteAnswer(now)
+		}
+		if limit := se.silenceLimit(now); limit < c.least || limit > c.most {
+			t.Errorf("after waits of %v a node may be silent for %v", c.wait, limit)
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/pace"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
@@ -166,7 +167,7 @@ func (sc *spotChecker) workThrough(p *pick) {
 	defer close(finished)
 	sc.running.Go(func() { sc.watchPick(p, finished) })
 
-	awaitSpareCPU()
+	pace.AwaitSpareCPU()
 	sc.mu.Lock()
 	for more := true; more; more = p.skip() {
 		end := min(p.from+runLength, p.to)

@@ -1,4 +1,4 @@
-package device
+package pace
 
 import (
 	"runtime"
@@ -13,9 +13,9 @@ const (
 	maxWaitForCPU   = 300 * time.Millisecond
 )
 
-// awaitSpareCPU lets a burst of operations pass before some milliseconds of work that
+// AwaitSpareCPU lets a burst of operations pass before some milliseconds of work that
 // can wait. Go has no priorities, so that work would otherwise hold them up.
-func awaitSpareCPU() {
+func AwaitSpareCPU() {
 	for began := time.Now(); time.Since(began) < maxWaitForCPU; time.Sleep(lookForCPUEvery) {
 		yielded := time.Now()
 		runtime.Gosched()

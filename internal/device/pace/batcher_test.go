@@ -1,4 +1,4 @@
-package device
+package pace
 
 import (
 	"testing"
@@ -17,9 +17,9 @@ func TestReadsGatherForLongerOnlyWhileAnswersLag(t *testing.T) {
 		"overload":    {[]time.Duration{2 * ms, 40 * ms, 40 * ms, 40 * ms, 40 * ms, 40 * ms}, 18 * ms},
 		"it has gone": {[]time.Duration{2 * ms, 40 * ms, 40 * ms, 40 * ms, 3 * ms}, 0},
 	} {
-		var g readBatcher
+		var g Batcher[*int]
 		for _, took := range c.answers {
-			g.observeLatency(took)
+			g.ObserveLatency(took)
 		}
 		if g.lag != c.stretch {
 			t.Errorf("%s: the window is stretched by %v, not %v", name, g.lag, c.stretch)
@@ -28,11 +28,11 @@ func TestReadsGatherForLongerOnlyWhileAnswersLag(t *testing.T) {
 }
 
 func TestALoneReadNeverWaitsForCompany(t *testing.T) {
-	g := readBatcher{timer: time.NewTimer(time.Hour), taken: time.Now(), lag: time.Hour}
-	if !g.add(new(readCall), 1) {
+	g := Batcher[*int]{timer: time.NewTimer(time.Hour), taken: time.Now(), lag: time.Hour}
+	if !g.Add(new(int), 1) {
 		t.Error("it waits with nothing in flight")
 	}
-	if g.take(); g.add(new(readCall), 2) {
+	if g.Take(); g.Add(new(int), 2) {
 		t.Error("a second one does not wait, though answers lag")
 	}
 }
@@ -49,19 +49,19 @@ func TestWhileTheClusterIsBehindReadsWaitForTheNextAnswer(t *testing.T) {
 		"never fast": {3 * time.Second, 150 * ms, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			g := readBatcher{timer: time.NewTimer(time.Hour)}
-			g.observeLatency(c.fastest)
-			g.add(new(readCall), 1)
-			g.take()
+			g := Batcher[*int]{timer: time.NewTimer(time.Hour)}
+			g.ObserveLatency(c.fastest)
+			g.Add(new(int), 1)
+			g.Take()
 			time.Sleep(c.silence)
-			if waits := !g.add(new(readCall), 2); waits != c.waits {
+			if waits := !g.Add(new(int), 2); waits != c.waits {
 				t.Fatalf("%s: waiting is %v", name, waits)
 			}
 			if !c.waits {
 				return
 			}
 			answered := time.Now()
-			g.observeLatency(c.silence)
+			g.ObserveLatency(c.silence)
 			if sent := <-g.timer.C; sent.After(answered) {
 				t.Errorf("%s: it was sent %v after the answer", name, sent.Sub(answered))
 			}

@@ -1,4 +1,5 @@
-package device
+// Package meter keeps the figures of a device. Nothing that the device decides rests on them.
+package meter
 
 import (
 	"sync/atomic"

@@ -1,4 +1,4 @@
-package device
+package pace
 
 import (
 	"cmp"
@@ -30,14 +30,14 @@ func forDistance(fastest time.Duration) time.Duration {
 	return 2 * min(cmp.Or(fastest, farthest), farthest)
 }
 
-// readBatcher holds the reads that wait to share a signature. It has a lock of its
+// A Batcher holds the reads that wait to share a signature. It has a lock of its
 // own, since the device's is held for as long as a reply takes to verify, and a
 // thousand callers who queue for that are woken one by one.
-type readBatcher struct {
+type Batcher[Call any] struct {
 	timer *time.Timer // sends them
 
 	mu    sync.Mutex
-	calls []*readCall
+	calls []Call
 	taken time.Time
 	held  time.Time // until then a busy node wants none
 	due   bool      // somebody is on the way to take them
@@ -49,9 +49,15 @@ type readBatcher struct {
 	awaitsAnswer bool          // the calls do, because the cluster is behind
 }
 
-// add reports whether the caller is to send the reads now. open counts all the
+// Start comes first. send is called when the reads that have waited are due, and must Take them.
+func (g *Batcher[Call]) Start(send func()) {
+	g.timer = time.AfterFunc(time.Hour, send)
+	g.timer.Stop() // or it would keep a closed device in memory
+}
+
+// Add reports whether the caller is to send the reads now. open counts all the
 // device's unanswered reads, those here included.
-func (g *readBatcher) add(call *readCall, open int) bool {
+func (g *Batcher[Call]) Add(call Call, open int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.calls = append(g.calls, call)
@@ -81,7 +87,7 @@ func (g *readBatcher) add(call *readCall, open int) bool {
 }
 
 // slowness returns how long answers seem to take now.
-func (g *readBatcher) slowness() time.Duration {
+func (g *Batcher[Call]) slowness() time.Duration {
 	if g.unanswered.IsZero() {
 		return g.took
 	}
@@ -89,7 +95,7 @@ func (g *readBatcher) slowness() time.Duration {
 }
 
 // endWaitForAnswer has the calls that waited for one sent.
-func (g *readBatcher) endWaitForAnswer(took time.Duration) {
+func (g *Batcher[Call]) endWaitForAnswer(took time.Duration) {
 	g.took = took
 	g.unanswered = time.Time{}
 	if g.awaitsAnswer {
@@ -98,7 +104,8 @@ func (g *readBatcher) endWaitForAnswer(took time.Duration) {
 	}
 }
 
-func (g *readBatcher) take() (calls []*readCall) {
+// Take returns the reads that have gathered, for the caller to send.
+func (g *Batcher[Call]) Take() (calls []Call) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.awaitsAnswer = false
@@ -109,10 +116,10 @@ func (g *readBatcher) take() (calls []*readCall) {
 	return calls
 }
 
-// observeLatency takes the time that a read spent with the servers. The window stretches
+// ObserveLatency takes the time that a read spent with the servers. The window stretches
 // by half of what that took beyond twice the fastest. It shrinks at once but grows
 // by steps, so that one stall does not hold up the reads after it.
-func (g *readBatcher) observeLatency(took time.Duration) {
+func (g *Batcher[Call]) ObserveLatency(took time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.fastest = min(cmp.Or(g.fastest, took), took)
@@ -120,8 +127,8 @@ func (g *readBatcher) observeLatency(took time.Duration) {
 	g.endWaitForAnswer(took)
 }
 
-// forget is called when a session begins, as its node may be further away.
-func (g *readBatcher) forget() {
+// Forget is called when a session begins, as its node may be further away.
+func (g *Batcher[Call]) Forget() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.fastest = 0
@@ -129,18 +136,18 @@ func (g *readBatcher) forget() {
 	g.endWaitForAnswer(0)
 }
 
-// holdFor keeps new reads back for a time.
-func (g *readBatcher) holdFor(wait time.Duration) {
+// HoldFor keeps new reads back for a time.
+func (g *Batcher[Call]) HoldFor(wait time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.held = time.Now().Add(wait)
 }
 
-// fail is called with the device's mutex held.
-func (g *readBatcher) fail(err error) {
+// Each visits the calls that wait, which stay.
+func (g *Batcher[Call]) Each(visit func(Call)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, call := range g.calls {
-		call.fail(err)
+		visit(call)
 	}
 }

@@ -1,25 +1,25 @@
-package device
+// Package pace decides when a device sends its requests: how many are in flight, and which share a message.
+// It sees neither requests nor answers, so a fault here can delay a call or fail it, and no more.
+package pace
 
 import (
 	"cmp"
 	"container/list"
 	"context"
-	"fmt"
+	"errors"
 	"math"
 	"sync"
 	"time"
 )
 
-// ErrOverloaded is an ErrNoAnswer for a request that was neither signed nor sent.
-var ErrOverloaded = fmt.Errorf("%w as fast as requests were made, so this one was not sent: they are overloaded", ErrNoAnswer)
+// ErrShed refuses a call that has waited in a lasting overload.
+var ErrShed = errors.New("overloaded")
 
 const (
 	// queueTarget is how long calls may queue at the nodes. Batches grow with it, and a node's capacity with them.
 	queueTarget = 500 * time.Millisecond
 	// A short deadline lowers that, but not below leastQueueTarget, since the calls behind it wait too.
 	leastQueueTarget = queueTarget / 5
-	// So many calls are never kept waiting. That is also what evens out devices' shares of a full cluster.
-	leastReads, leastUpdates = 4, 1
 
 	// A device is overloaded once its backlog has grown by a growthPart in each of overloadSeconds seconds that brought answers.
 	overloadSeconds = 5
@@ -33,10 +33,10 @@ const (
 	reviewEvery = 50 * time.Millisecond
 )
 
-// admission is a congestion window. It keeps a backlog in the device, where it costs the nodes nothing and can
+// A Window is a congestion window. It keeps a backlog in the device, where it costs the nodes nothing and can
 // still be refused with a certain outcome. It keeps these true:
 //
-//   - While answers come in time, calls are admitted at once, up to most.
+//   - While answers come in time, calls are admitted at once, up to Most.
 //   - Otherwise about as many are in flight as were answered in that time. The others wait in order.
 //   - Places go to calls that can still be answered in time. One that has waited until its deadline is near
 //     gives way to all others, and one with a short deadline joins only as many as are answered before that.
@@ -45,8 +45,9 @@ const (
 //     Refusals end once the number of callers stops growing.
 //
 // journal/overload-and-floods.md has the numbers.
-type admission struct {
-	least, most int
+type Window struct {
+	// Least calls are never kept waiting. That is also what evens out devices' shares of a full cluster.
+	Least, Most int
 
 	mu       sync.Mutex
 	inFlight int
@@ -115,164 +116,154 @@ func (t *shedTrial) showsOverload(backlog int, now time.Time) bool {
 	return t.toPass == 0
 }
 
-// acquire waits for a place, which the caller must release.
-func (a *admission) acquire(ctx context.Context, mayShed bool) error {
-	a.mu.Lock()
+// Acquire waits for a place, which the caller must release.
+func (win *Window) Acquire(ctx context.Context, mayShed bool) error {
+	win.mu.Lock()
 	now := time.Now()
-	if a.inFlight == 0 {
-		if now.Sub(a.progressAt) > a.target() {
-			a.last = 0
+	if win.inFlight == 0 {
+		if now.Sub(win.progressAt) > win.target() {
+			win.last = 0
 		}
-		a.noteProgress(now)
+		win.noteProgress(now)
 	}
 	deadline, _ := ctx.Deadline()
-	inTime := max(a.last, now.Sub(a.progressAt)) <= a.targetFor(deadline, now) && a.inFlight < a.most
-	if a.halted || a.waiting.Len() == 0 && (inTime || a.hasRoom(deadline, now)) {
-		a.inFlight++
-		a.mu.Unlock()
+	inTime := max(win.last, now.Sub(win.progressAt)) <= win.targetFor(deadline, now) && win.inFlight < win.Most
+	if win.halted || win.waiting.Len() == 0 && (inTime || win.hasRoom(deadline, now)) {
+		win.inFlight++
+		win.mu.Unlock()
 		return nil
 	}
 	w := &waiter{since: now, deadline: deadline, mayShed: mayShed, verdict: make(chan error, 1)}
-	w.join(&a.waiting)
-	if !a.reviewing {
-		a.reviewing = true
-		a.growth = backlogGrowth{sampled: now}
-		time.AfterFunc(reviewEvery, a.review)
+	w.join(&win.waiting)
+	if !win.reviewing {
+		win.reviewing = true
+		win.growth = backlogGrowth{sampled: now}
+		time.AfterFunc(reviewEvery, win.review)
 	}
-	a.mu.Unlock()
+	win.mu.Unlock()
 	select {
 	case err := <-w.verdict:
 		return err
 	case <-ctx.Done():
-		a.withdraw(w)
+		win.withdraw(w)
 		return ctx.Err()
 	}
 }
 
-// explainWait returns the error for a call that was not admitted.
-func (d *core) explainWait(ctx context.Context, err error) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if lie := d.session.lastBadAnswer; err == ctx.Err() || err == ErrOverloaded && lie != nil {
-		return noAnswer(ctx, lie)
-	}
-	return err
-}
-
-func (a *admission) withdraw(w *waiter) {
-	a.mu.Lock()
+func (win *Window) withdraw(w *waiter) {
+	win.mu.Lock()
 	w.leave()
-	a.mu.Unlock()
+	win.mu.Unlock()
 	if len(w.verdict) > 0 && <-w.verdict == nil {
-		a.release(0)
+		win.Release(0)
 	}
 }
 
-// release is given how long the servers took to answer, or 0 if they did not.
-func (a *admission) release(took time.Duration) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+// Release is given how long the servers took to answer, or 0 if they did not.
+func (win *Window) Release(took time.Duration) {
+	win.mu.Lock()
+	defer win.mu.Unlock()
 	now := time.Now()
-	a.inFlight--
+	win.inFlight--
 	if took > 0 {
-		a.noteProgress(now)
-		a.answered += min(float64(a.target())/float64(took), 1) // or late answers that come together would keep any window open
-		a.last = took
-		a.fastest = min(cmp.Or(a.fastest, took), took)
+		win.noteProgress(now)
+		win.answered += min(float64(win.target())/float64(took), 1) // or late answers that come together would keep any window open
+		win.last = took
+		win.fastest = min(cmp.Or(win.fastest, took), took)
 	}
-	a.admit(now)
+	win.admit(now)
 }
 
-func (a *admission) admit(now time.Time) {
-	for w := a.next(now); w != nil && a.hasRoom(w.deadline, now); w = a.next(now) {
-		a.inFlight++
+func (win *Window) admit(now time.Time) {
+	for w := win.next(now); w != nil && win.hasRoom(w.deadline, now); w = win.next(now) {
+		win.inFlight++
 		w.decide(nil)
 	}
 }
 
 // next returns the waiter whose turn it is, if there is any.
-func (a *admission) next(now time.Time) *waiter {
-	for a.waiting.Len() > 0 {
-		w := a.waiting.Front().Value.(*waiter)
-		needed := min(2*a.target(), mostOf(w.deadline.Sub(w.since)))
+func (win *Window) next(now time.Time) *waiter {
+	for win.waiting.Len() > 0 {
+		w := win.waiting.Front().Value.(*waiter)
+		needed := min(2*win.target(), mostOf(w.deadline.Sub(w.since)))
 		if w.deadline.IsZero() || w.deadline.Sub(now) >= needed {
 			return w
 		}
-		w.join(&a.late)
+		w.join(&win.late)
 	}
-	if a.late.Len() > 0 {
-		return a.late.Back().Value.(*waiter)
+	if win.late.Len() > 0 {
+		return win.late.Back().Value.(*waiter)
 	}
 	return nil
 }
 
 func mostOf(d time.Duration) time.Duration { return d / 4 * 3 }
 
-// fail ends the wait of all that have no place. If it is for good, places may never be released, so nobody waits again.
-func (a *admission) fail(err error, forGood bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.halted = forGood
+// Fail ends the wait of all that have no place. If it is for good, places may never be released, so nobody waits again.
+func (win *Window) Fail(err error, forGood bool) {
+	win.mu.Lock()
+	defer win.mu.Unlock()
+	win.halted = forGood
 	now := time.Now()
-	for w := a.next(now); w != nil; w = a.next(now) {
+	for w := win.next(now); w != nil; w = win.next(now) {
 		w.decide(err)
 	}
 }
 
-// open returns how many places are taken.
-func (a *admission) open() int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.inFlight
+// Open returns how many places are taken.
+func (win *Window) Open() int {
+	win.mu.Lock()
+	defer win.mu.Unlock()
+	return win.inFlight
 }
 
-func (a *admission) target() time.Duration { return forDistance(a.fastest) + queueTarget }
+func (win *Window) target() time.Duration { return forDistance(win.fastest) + queueTarget }
 
 // targetFor returns how long the answer to a call with a deadline may take.
-func (a *admission) targetFor(deadline, now time.Time) time.Duration {
+func (win *Window) targetFor(deadline, now time.Time) time.Duration {
 	if deadline.IsZero() {
-		return a.target()
+		return win.target()
 	}
-	return min(a.target(), max(mostOf(deadline.Sub(now)), a.fastest+leastQueueTarget))
+	return min(win.target(), max(mostOf(deadline.Sub(now)), win.fastest+leastQueueTarget))
 }
 
-func (a *admission) noteProgress(now time.Time) {
-	a.answered = a.answeredLately(now)
-	a.progressAt = now
+func (win *Window) noteProgress(now time.Time) {
+	win.answered = win.answeredLately(now)
+	win.progressAt = now
 }
 
 // answeredLately returns about how many calls are answered in the time that one may take.
-func (a *admission) answeredLately(now time.Time) float64 {
-	return a.answered * math.Exp(-float64(now.Sub(a.progressAt))/float64(a.target()))
+func (win *Window) answeredLately(now time.Time) float64 {
+	return win.answered * math.Exp(-float64(now.Sub(win.progressAt))/float64(win.target()))
 }
 
-func (a *admission) hasRoom(deadline, now time.Time) bool {
-	share := float64(a.targetFor(deadline, now)) / float64(a.target())
-	return a.inFlight < min(a.least+int(share*a.answeredLately(now)), a.most)
+func (win *Window) hasRoom(deadline, now time.Time) bool {
+	share := float64(win.targetFor(deadline, now)) / float64(win.target())
+	return win.inFlight < min(win.Least+int(share*win.answeredLately(now)), win.Most)
 }
 
 // review runs every reviewEvery while calls wait.
-func (a *admission) review() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+func (win *Window) review() {
+	win.mu.Lock()
+	defer win.mu.Unlock()
 	now := time.Now()
-	a.admit(now) // a call with a short deadline may have given way
-	waiters := a.waiting.Len() + a.late.Len()
-	a.reviewing = waiters > 0
-	if !a.reviewing {
+	win.admit(now) // a call with a short deadline may have given way
+	waiters := win.waiting.Len() + win.late.Len()
+	win.reviewing = waiters > 0
+	if !win.reviewing {
 		return
 	}
-	backlog := a.inFlight + waiters
-	a.growth.sample(backlog, a.progressAt, now)
-	begins := a.growth.seconds >= overloadSeconds && backlog > largestPool
+	backlog := win.inFlight + waiters
+	win.growth.sample(backlog, win.progressAt, now)
+	begins := win.growth.seconds >= overloadSeconds && backlog > largestPool
 	if begins {
-		a.trial = shedTrial{next: now.Add(overloadLasts)}
+		win.trial = shedTrial{next: now.Add(overloadLasts)}
 	}
-	if begins || now.Before(a.shedUntil) && a.trial.showsOverload(backlog, now) {
-		a.shed(&a.late, now)
-		a.shed(&a.waiting, now)
+	if begins || now.Before(win.shedUntil) && win.trial.showsOverload(backlog, now) {
+		win.shed(&win.late, now)
+		win.shed(&win.waiting, now)
 	}
-	time.AfterFunc(reviewEvery, a.review)
+	time.AfterFunc(reviewEvery, win.review)
 }
 
 func (g *backlogGrowth) sample(backlog int, answeredAt, now time.Time) {
@@ -288,17 +279,17 @@ func (g *backlogGrowth) sample(backlog int, answeredAt, now time.Time) {
 	g.sampled = now
 }
 
-func (a *admission) shed(queue *list.List, now time.Time) {
+func (win *Window) shed(queue *list.List, now time.Time) {
 	for place := queue.Front(); place != nil; {
 		w, next := place.Value.(*waiter), place.Next()
 		if now.Sub(w.since) < shedAfter {
 			return
 		}
 		if w.mayShed {
-			w.decide(ErrOverloaded)
-			a.growth.seconds = 0
-			a.growth.highest = 0
-			a.shedUntil = now.Add(overloadLasts)
+			w.decide(ErrShed)
+			win.growth.seconds = 0
+			win.growth.highest = 0
+			win.shedUntil = now.Add(overloadLasts)
 		}
 		place = next
 	}

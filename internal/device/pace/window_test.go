@@ -1,8 +1,9 @@
-package device
+package pace
 
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,7 +18,7 @@ const modelCapacity = 200 // calls a second
 
 // A modelCluster answers calls in order, at a fixed rate.
 type modelCluster struct {
-	window         admission
+	window         Window
 	turn           chan struct{}
 	cost           time.Duration // of a call
 	calls          sync.WaitGroup
@@ -26,25 +27,25 @@ type modelCluster struct {
 
 func withModelCluster(t *testing.T, do func(*testing.T, *modelCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &modelCluster{window: admission{least: leastReads, most: 1024}, turn: make(chan struct{}, 1), cost: time.Second / modelCapacity}
+		m := &modelCluster{window: Window{Least: 4, Most: 1024}, turn: make(chan struct{}, 1), cost: time.Second / modelCapacity}
 		m.call(true)
 		do(t, m)
 		m.calls.Wait()
-		if open := m.window.open(); open != 0 {
+		if open := m.window.Open(); open != 0 {
 			t.Errorf("%d places were never released", open)
 		}
 	})
 }
 
 func (m *modelCluster) call(mayShed bool) {
-	if m.window.acquire(context.Background(), mayShed) != nil {
+	if m.window.Acquire(context.Background(), mayShed) != nil {
 		m.shed.Add(1)
 		return
 	}
 	began := time.Now()
 	m.occupy(m.cost)
 	m.answered.Add(1)
-	m.window.release(time.Since(began))
+	m.window.Release(time.Since(began))
 }
 
 func (m *modelCluster) occupy(d time.Duration) {
@@ -123,12 +124,12 @@ func TestAnOverloadWithDeadlinesKeepsItsGoodput(t *testing.T) {
 				call := func() {
 					ctx, cancel := context.WithTimeout(t.Context(), limit)
 					defer cancel()
-					if m.window.acquire(ctx, true) != nil {
+					if m.window.Acquire(ctx, true) != nil {
 						return
 					}
 					began := time.Now()
 					m.occupy(m.cost)
-					m.window.release(time.Since(began))
+					m.window.Release(time.Since(began))
 					if ctx.Err() == nil {
 						useful.Add(1)
 					}
@@ -186,31 +187,12 @@ func TestAWaitForAdmissionEndsWithItsContextOrItsDevice(t *testing.T) {
 		m.offer(20, 1, true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if err := m.window.acquire(ctx, true); !errors.Is(err, context.DeadlineExceeded) {
+		if err := m.window.Acquire(ctx, true); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("at its deadline: %v", err)
 		}
-		time.AfterFunc(time.Second, func() { m.window.fail(ErrClosed, true) })
-		if err := m.window.acquire(t.Context(), false); err != ErrClosed {
+		time.AfterFunc(time.Second, func() { m.window.Fail(net.ErrClosed, true) })
+		if err := m.window.Acquire(t.Context(), false); err != net.ErrClosed {
 			t.Errorf("when the device stops: %v", err)
 		}
 	})
-}
-
-func TestSlowAnswersAllowLongerSilence(t *testing.T) {
-	now := time.Now()
-	se := session{lastAnswered: now}
-	for _, c := range []struct{ wait, least, most time.Duration }{
-		{20 * time.Millisecond, silentFor, silentFor},
-		{400 * time.Millisecond, 2 * time.Second, 3 * time.Second},
-		{time.Hour, 2 * time.Second, maxTimeoutScale * silentFor},
-		{20 * time.Millisecond, silentFor, silentFor},
-	} {
-		for range 12 {
-			now = now.Add(c.wait)
-			se.noteAnswer(now)
-		}
-		if limit := se.silenceLimit(now); limit < c.least || limit > c.most {
-			t.Errorf("after waits of %v a node may be silent for %v", c.wait, limit)
-		}
-	}
 }
