@@ -219,5 +219,6 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [each-mount-test-has-a-process](each-mount-test-has-a-process.md): another test's child held descriptors; how CI was shortened.
 - [two-tiers-of-tests](two-tiers-of-tests.md): a fast tier in fake time.
 - [rewriting-the-manual](rewriting-the-manual.md): what stays in the manual, and what goes into spec/.
+- [earlier-releases](earlier-releases.md): what the two releases up to 2f4f95cf changed.
 - [one-queue-for-ci](one-queue-for-ci.md): how CI fills the machine, and why compiling took longer than testing.
 - [tasks-outside-the-client](tasks-outside-the-client.md): what left the trusted code, and what could not.
