@@ -13,8 +13,12 @@ func electForeigner(t *testing.T, wipe bool) (c *cluster, foreigner *testNode) {
 	c = newCluster(t, 3, Config{Keep: 1})
 	foreigner = c.nodes[2]
 	c.leader().save(5, 100)
-	c.settle(c.nodes...)
 	c.eventually("the log is compacted", func() bool { return foreigner.log.Load().Base() > 0 })
+	c.settle(c.nodes...)
+	// A voter that was elected between two kills would have the furthest log, and the foreigner could not win.
+	for _, n := range c.nodes {
+		neverCampaign(n.log.Load())
+	}
 	c.kill(c.nodes...)
 	foreigner.durable = c.oracle.newest()
 	foreigner.durable.Chain[0] ^= 1
@@ -24,13 +28,17 @@ func electForeigner(t *testing.T, wipe bool) (c *cluster, foreigner *testNode) {
 	}
 	for _, n := range c.except(foreigner) {
 		l := n.open(c.config)
-		l.mu.Lock()
-		l.restUntil = 1 << 30
-		l.mu.Unlock()
+		neverCampaign(l)
 		l.SetMembers(c.members(), 0)
 	}
 	c.start(foreigner)
 	return c, foreigner
+}
+
+func neverCampaign(l *Log) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.restUntil = 1 << 30
 }
 
 // replaceForeigners gives them the true state, and demands that all go on.
