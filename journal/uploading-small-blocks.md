@@ -8,7 +8,7 @@ went, and a node took over a minute over one round of uploads.
     taskset -c 0-5 sudo unshare -m .ci/ceph sh -c './forkguard dev campaign --mount --dir /dev/shm \
         --attacks 0 --crowd 0 --s3 $FORKGUARD_TEST_S3 --clusters 3 --faults 160'
 
-One upload for each block took the store's requests from 6.00 to 2.00 (`TestOneOwnerUploadsEachSmallBlock`). That was not
+One upload for each block took the store's requests from 6.00 to 2.00 (`TestOneOwnerUploadsEachSmallBlockToS3`). That was not
 enough. These are all the runs of that command, in order, on a shared machine whose other work also used those six cores:
 
 | | result | slowest fault that passed |
@@ -39,7 +39,7 @@ writes, and no copy goes before the store has the block. A round still ends only
 has gone, whoever uploaded it, so the campaign's demand means what it did.
 At first it did not quite: after a pass that failed, any pass that worked cleared the count of unsettled blocks, even one that
 left old ones behind, and a round passed over what had come in the 100 ms before it. The runs in the table were made with both
-gaps open (`TestBlocksStayUnsettledUntilARoundHasSeenThemOff`).
+gaps open (`TestBlocksStayUnsettledUntilARoundHasSeenThemOffToS3`).
 
 **Replays.** A node that has lost its ledger replays the log, and gets up to 4,000 old blocks at once in the campaign. If its
 peers have restarted, none knows that those were uploaded, and new blocks waited behind them. So an object now says which entry

@@ -11,4 +11,4 @@ If that is found, and is still not listed, the store drops slashes, and all list
 
 **Cost.** With such a prefix, up to four requests after a start, and before each listing while the prefix is empty. Keys that may list only `/team` get an error from a listing until it has an object.
 
-**Tests.** `TestAPrefixMayStartWithASlash` fails without the fix, on MinIO and on a model of it. `TestAPrefixWithASlashListsNothingOfTheOneWithout` guards the other kind of store.
+**Tests.** `TestAnS3PrefixMayStartWithASlash` fails without the fix, on MinIO and on a model of it. `TestAPrefixWithASlashListsNothingOfTheOneWithout` guards the other kind of store.

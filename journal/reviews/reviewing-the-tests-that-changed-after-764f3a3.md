@@ -21,7 +21,7 @@ The verdicts come from reading, not from runs, and are of that commit. **Six tes
 | `TestCopiedHomesAndNotesWithNoServer` | "Forked", where it was "unproven". | stricter |
 | `TestRestoreRemovesNothingWhereTheQuotaIsPassedAlready` | Rewrites the moved files. Its old case must now succeed, in another test. | old demand was wrong |
 | `TestBothDirectionsEndAsRsyncDoes` | A blocked sync must delete nothing, and is then compared as before. | old demand was wrong |
-| `TestOneOwnerUploadsEachSmallBlock`, `TestAReplayUploadsNothingAgainAndHoldsUpNothing` | `HEAD`s have a limit of their own. | ask less, with cause: [a recorded cost](what-the-fixes-after-c5aac43-cost.md) of two fixes for lost blocks |
+| `TestOneOwnerUploadsEachSmallBlockToS3`, `TestAReplayUploadsNothingToS3AgainAndHoldsUpNothing` | `HEAD`s have a limit of their own. | ask less, with cause: [a recorded cost](what-the-fixes-after-c5aac43-cost.md) of two fixes for lost blocks |
 | `TestAnOvertakenRewriteReplacesAllOrNothing` | The append opens the descriptor's file. One by name must succeed. | as strict |
 | `TestManyLightWritersDoNotLeaveAReplayingDeviceBehind` | A slower link. Only its twin checks the catching up. | as strict together |
 | The cluster's recorder | More work, two more rules, default tokens. A tight quota may refuse. | stricter; it does not check that such a refusal was due |

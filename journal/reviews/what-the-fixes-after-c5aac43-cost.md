@@ -40,7 +40,7 @@ The same, with 64c7125 in place of dd3982f. Its third run waited for the host's 
 | `--writeback --stale 1s`, read | 1.00, 0.89, 0.90, 0.96 | 0.85, 0.90, 0.98, 1.02 |
 
 All ranges overlap. With S3, a small block now costs three `HEAD` requests beside its two writes: one for a tombstone, and one by each other owner before it drops its copy.
-`TestOneOwnerUploadsEachSmallBlock` and `TestAReplayUploadsNothingAgainAndHoldsUpNothing` therefore count those apart, and keep their limits on all other requests.
+`TestOneOwnerUploadsEachSmallBlockToS3` and `TestAReplayUploadsNothingToS3AgainAndHoldsUpNothing` therefore count those apart, and keep their limits on all other requests.
 
 ## With the fixes after 939509c
 

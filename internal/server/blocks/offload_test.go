@@ -61,7 +61,7 @@ func (c *cluster) owners(h format.Hash) (owners []*testNode) {
 	return owners
 }
 
-func TestOneOwnerUploadsEachSmallBlock(t *testing.T) {
+func TestOneOwnerUploadsEachSmallBlockToS3(t *testing.T) {
 	t.Parallel()
 	var g gate
 	c := newCluster(t, 5, onS3(t), through(&g), unhurried)
@@ -82,7 +82,7 @@ func TestOneOwnerUploadsEachSmallBlock(t *testing.T) {
 }
 
 // A node that has lost its ledger replays the whole log, after all have restarted.
-func TestAReplayUploadsNothingAgainAndHoldsUpNothing(t *testing.T) {
+func TestAReplayUploadsNothingToS3AgainAndHoldsUpNothing(t *testing.T) {
 	t.Parallel()
 	var g gate
 	c := newCluster(t, 3, onS3(t), through(&g), func(c *cluster) { c.timing.ping = 2 * time.Second })
@@ -136,7 +136,7 @@ func TestAReplayUploadsNothingAgainAndHoldsUpNothing(t *testing.T) {
 	c.wantStored(c.nodes[0], fresh)
 }
 
-func TestAnotherOwnerTakesOverAnUpload(t *testing.T) {
+func TestAnotherOwnerTakesOverAnUploadToS3(t *testing.T) {
 	t.Parallel()
 	mishaps := map[string]func(*cluster, *testNode){
 		"dies":  (*cluster).stop,
@@ -177,7 +177,7 @@ func TestAnotherOwnerTakesOverAnUpload(t *testing.T) {
 }
 
 // The best owner remembers an upload of the same bytes, which a sweep has undone.
-func TestAnEarlierUploadDoesNotCount(t *testing.T) {
+func TestAnEarlierUploadToS3DoesNotCount(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, onS3(t))
 	blocks, names := someBlocks(1, 1000)
@@ -219,7 +219,7 @@ func TestAUseOfAWaitingBlockIsMarkedInS3(t *testing.T) {
 	c.wantStored(c.nodes[0], blocks)
 }
 
-func TestASlowStoreHoldsUpSavesAndRounds(t *testing.T) {
+func TestASlowS3StoreHoldsUpSavesAndRounds(t *testing.T) {
 	t.Parallel()
 	var g gate
 	c := newCluster(t, 3, onS3(t), through(&g), unhurried, func(c *cluster) { c.timing.behind = 100 * time.Millisecond })
@@ -243,7 +243,7 @@ func TestASlowStoreHoldsUpSavesAndRounds(t *testing.T) {
 	c.eventually("all is well", func() bool { return owners[1].Stats().Unsettled == 0 && !owners[1].Behind() })
 }
 
-func TestAFloodIsHeldUpBeforeItsBlocksAreOld(t *testing.T) {
+func TestAFloodToS3IsHeldUpBeforeItsBlocksAreOld(t *testing.T) {
 	t.Parallel()
 	var g gate
 	c := newCluster(t, 1, onS3(t), through(&g), func(c *cluster) { c.timing.behind = usualTiming.behind })
@@ -267,7 +267,7 @@ func TestAFloodIsHeldUpBeforeItsBlocksAreOld(t *testing.T) {
 }
 
 // Whoever watches the gauge must not be told that all is well too early.
-func TestBlocksStayUnsettledUntilARoundHasSeenThemOff(t *testing.T) {
+func TestBlocksStayUnsettledUntilARoundHasSeenThemOffToS3(t *testing.T) {
 	t.Parallel()
 	var g gate
 	c := newCluster(t, 3, onS3(t), through(&g), func(c *cluster) { c.timing.repairGap, c.timing.ping = time.Hour, 10*time.Second })

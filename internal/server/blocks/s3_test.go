@@ -45,6 +45,9 @@ var testBucket = sync.OnceValues(func() (bucket.Config, error) {
 // few machines have one. Set it, as .ci/ceph does, after a change to the use of S3. See
 // journal/sweeping-blocks.md, journal/uploading-small-blocks.md and docs/storage.md.
 func onS3(t testing.TB) func(*cluster) {
+	if test, _, _ := strings.Cut(t.Name(), "/"); !strings.Contains(test, "S3") {
+		t.Fatal("a test that uses a real store needs S3 in its name, or .ci/s3 does not run it")
+	}
 	if os.Getenv("FORKGUARD_TEST_S3") == "" {
 		skip.Loudly(t, "S3", "there is no store. Run: .ci/ceph go test ./internal/server/blocks")
 	}
@@ -150,7 +153,7 @@ func TestAUseJustBeforeTheDeleteSavesABlockInS3(t *testing.T) {
 }
 
 // Or a busy node would seem short of copies for ever, and raise an alert.
-func TestBlocksThatArriveDuringAnUploadAreNotUnsettled(t *testing.T) {
+func TestBlocksThatArriveDuringAnUploadToS3AreNotUnsettled(t *testing.T) {
 	t.Parallel()
 	var g gate
 	c := newCluster(t, 1, onS3(t), through(&g))

@@ -12,7 +12,7 @@ import (
 )
 
 // See journal/bugs/a-leading-slash-blinded-listings-on-minio.md.
-func TestAPrefixMayStartWithASlash(t *testing.T) {
+func TestAnS3PrefixMayStartWithASlash(t *testing.T) {
 	t.Parallel()
 	inMemory := func(c *cluster) {
 		_, config := memorys3.Start(c)
