@@ -22,6 +22,7 @@ func TestEveryFailureIsShownAndFailsTheRun(t *testing.T) {
 	}{
 		"a pass":               {shell("good", pass), "2 passed, 0 failed, 0 skipped", true},
 		"a failed test":        {shell("bad", "echo the reason; exit 1"), "the reason", false},
+		"a failed inner test":  {shell("bad", "echo '--- FAIL: TestInner'; seq 9; exit 1"), "--- FAIL: tests bad\n    --- FAIL: TestInner\n", false},
 		"a race after the end": {shell("bad", "echo PASS; exit 66"), "exit status 66", false},
 		"an early exit":        {shell("bad", "exit 0"), "--- FAIL: tests bad", false},
 		"a kill":               {shell("bad", "kill -9 $$"), "killed", false},

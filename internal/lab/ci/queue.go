@@ -12,7 +12,7 @@ import (
 const (
 	// fullness is the share of the cores beyond which no job starts. The rest is for bursts, and for fillers.
 	fullness = 0.92
-	// rampTime is how long a new job is taken to need a core, before measurements show its load.
+	// rampTime is how long it takes measurements to show a new job's load.
 	rampTime = 500 * time.Millisecond
 )
 
@@ -34,6 +34,14 @@ func (j *job) needs() float64 {
 	default:
 		return max(j.usual.cpu.Seconds()/j.usual.wall.Seconds(), 0.2)
 	}
+}
+
+// needsAtFirst is the load that a job is taken to add, until that has been measured.
+func (j *job) needsAtFirst() float64 {
+	if j.class == timed && j.usual.cpu == 0 {
+		return j.needs()
+	}
+	return 1
 }
 
 func (q *queue) run(ctx context.Context, s *scratch, r *report) {
@@ -95,7 +103,7 @@ func (q *queue) choose(now time.Time, l load) int {
 			besideLone += j.needs()
 		}
 		if now.Sub(began) < rampTime {
-			young++
+			young += j.needsAtFirst()
 		}
 	}
 	first := func(classes ...class) int {

@@ -26,6 +26,8 @@ const (
 var (
 	// testEnd matches the line with which a Go test, not a subtest, ends.
 	testEnd = regexp.MustCompile(`(?m)^--- (PASS|FAIL|SKIP): `)
+	// cause matches the lines that name what failed in a job, and why.
+	cause = regexp.MustCompile(`(?m)^ *(--- FAIL: |\w+_test\.go:\d+: |panic: |WARNING: DATA RACE).*$`)
 	// chatter matches the lines that go test prints about what did not fail.
 	chatter = regexp.MustCompile(`(?m)^(=== | *--- (PASS|SKIP): |ok  \t|\?   \t).*\n`)
 )
@@ -33,17 +35,21 @@ var (
 // linesShown is how much of each end of a failure's output is printed.
 const linesShown = 300
 
+// causesShown is how many lines of a failure are repeated at the end of the run, which may be all of its output that is kept.
+const causesShown = 6
+
 // A report prints results as they come, and sums them up.
 type report struct {
 	out                     io.Writer
 	began                   time.Time
 	passed, failed, skipped int
 	verdicts                map[verdict][]string
-	sums                    map[string]cost // by stage, and by stage and package
+	sums                    map[string]cost     // by stage, and by stage and package
+	causes                  map[string][]string // by failed job
 }
 
 func newReport(out io.Writer) *report {
-	return &report{out: out, began: time.Now(), verdicts: map[verdict][]string{}, sums: map[string]cost{}}
+	return &report{out: out, began: time.Now(), verdicts: map[verdict][]string{}, sums: map[string]cost{}, causes: map[string][]string{}}
 }
 
 func (r *report) seconds() float64 { return time.Since(r.began).Seconds() }
@@ -66,11 +72,20 @@ func (r *report) add(e result) {
 	}
 	if e.verdict == failed {
 		lines := strings.Split(strings.TrimSpace(chatter.ReplaceAllString(e.output, "")), "\n")
+		r.causes[name] = causesIn(lines)
 		if len(lines) > 2*linesShown {
 			lines = slices.Concat(lines[:linesShown], []string{"[...]"}, lines[len(lines)-linesShown:])
 		}
 		fmt.Fprintf(r.out, "    %s\n", strings.Join(lines, "\n    "))
 	}
+}
+
+// causesIn picks the last lines that Go's tests print about a failure, or else the last lines.
+func causesIn(lines []string) []string {
+	if found := cause.FindAllString(strings.Join(lines, "\n"), -1); found != nil {
+		lines = found
+	}
+	return lines[max(0, len(lines)-causesShown):]
 }
 
 func (c cost) String() string {
@@ -108,6 +123,9 @@ func (r *report) finish() error {
 	r.list(bugNotShown, "These tests did not show their open bugs. If a bug is fixed, take away its test's mark:")
 	for _, name := range r.verdicts[failed] {
 		fmt.Fprintln(r.out, "--- FAIL:", name)
+		for _, line := range r.causes[name] {
+			fmt.Fprintf(r.out, "    %.300s\n", strings.TrimSpace(line))
+		}
 	}
 	fmt.Fprintf(r.out, "%d open bugs showed\n%d passed, %d failed, %d skipped\n", len(r.verdicts[bugShown]), r.passed, r.failed, r.skipped)
 	switch {
