@@ -1,5 +1,5 @@
 // Package trace reads, writes and generates workloads: a starting tree, and
-// the operations and faults that then happen to it. docs/benchmarks.md
+// the operations and faults that then happen to it. folder.go
 // describes the two files that hold one.
 package trace
 
