@@ -21,7 +21,7 @@ func (se *session) attendIfNamed() {
 			se.mu.Lock()
 			se.attending = se.isNamed()
 			isOver := !se.attending
-			isQuiet := se.conn == nil || time.Since(se.lastAnswered) >= attendEvery/2
+			isQuiet := se.conn == nil || time.Since(se.watch.LastAnswered) >= attendEvery/2
 			se.mu.Unlock()
 			if isOver {
 				return

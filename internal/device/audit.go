@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/failover"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
@@ -153,7 +154,7 @@ func (hi *history) askNextNode() {
 	hi.archive.mu.Unlock()
 	hi.mu.Lock()
 	defer hi.mu.Unlock()
-	hi.session.node = last + 1
+	hi.session.rota.Turn = last + 1
 }
 
 // start goes to the horizon, which must lie ahead.
@@ -202,7 +203,7 @@ func (hi *history) consistencyProof(ctx context.Context, size uint64, head forma
 // gatherVouches adds to the evidence, as far as the servers let it, the earliest
 // vouch of each device among those that holder or a node has kept.
 func (hi *history) gatherVouches(ctx context.Context, holder *Device, lie *verify.FalseEpoch) {
-	ctx, cancel := context.WithTimeout(ctx, maxTimeoutScale*callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, failover.MaxScale*callTimeout)
 	defer cancel()
 	holder.mu.Lock()
 	vouches := holder.evidence.lastVouches()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"forkguard.dev/forkguard/internal/device/failover"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -27,7 +28,7 @@ func (pl *pipeline) pauseFor(p wire.Pause) {
 		return
 	}
 	length := min(time.Duration(p.Milliseconds)*time.Millisecond, maxPause-spent)
-	if spent+length > stalledFor {
+	if spent+length > failover.StalledFor {
 		pl.session.hangUp()
 	}
 	if pl.pauseEnd != nil {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/internal/device/failover"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -15,10 +16,10 @@ func TestPaddingIsNoProgressAndTrueEpochsAreOnlyForATime(t *testing.T) {
 		for range epochs {
 			s.Order(nil)
 		}
-		s.locked(func(d *Device) { d.session.lastAnswered = time.Time{} })
+		s.locked(func(d *Device) { d.session.watch.LastAnswered = time.Time{} })
 		view, _ := s.view()
 		fx.Must(s.bob.session.accept(&wire.Reply{Reply: *s.Answer(view, nil, s.Size(), nil)}, size))
-		s.locked(func(d *Device) { counts = !d.session.lastAnswered.IsZero() })
+		s.locked(func(d *Device) { counts = !d.session.watch.LastAnswered.IsZero() })
 		return counts
 	}
 	if countsAsProgress(0, 2<<20) {
@@ -27,7 +28,7 @@ func TestPaddingIsNoProgressAndTrueEpochsAreOnlyForATime(t *testing.T) {
 	if !countsAsProgress(17, 1000) {
 		t.Error("a long replay does not count")
 	}
-	s.locked(func(d *Device) { d.session.catchingUp = d.session.catchingUp.Add(-catchUpFor) })
+	s.locked(func(d *Device) { d.session.watch.CatchingUp = d.session.watch.CatchingUp.Add(-failover.CatchUpFor) })
 	if countsAsProgress(17, 1000) {
 		t.Error("true epochs count for ever")
 	}

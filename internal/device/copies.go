@@ -38,7 +38,7 @@ func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, late
 	pl.supersededAt.Store(pl.verifier.Size())
 	pl.leaser.counterLostAt = time.Now()
 	// The node now ends the session. On a slow link, hasty dials would use up the other copy's pause.
-	pl.session.heavyUntil = time.Now().Add(heavyFor)
+	pl.session.watch.BePatient(time.Now())
 	if latest.Incarnation == pl.holder.incarnation && pl.holder.incarnation != 0 {
 		pl.holder.leaveHoldsToClone()
 	}

@@ -179,7 +179,7 @@ func (d *core) onTimer() {
 	defer d.mu.Unlock()
 	now := time.Now()
 	if !d.due.IsZero() {
-		d.session.excuse(now.Sub(d.due), now)
+		d.session.watch.Excuse(now.Sub(d.due), now)
 	}
 	if d.due = (time.Time{}); d.fatal != nil {
 		return

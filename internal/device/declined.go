@@ -24,7 +24,7 @@ func (se *session) hearDeclined(conn *wire.Conn, d *wire.Declined) {
 	if conn != se.conn {
 		return
 	}
-	se.lastHeard = time.Now()
+	se.watch.LastHeard = time.Now()
 	se.config.Logger.Debug("a node is busy", "node", se.addr, "detail", d.Detail)
 	if se.declined.retry == nil {
 		wait := min(time.Duration(d.Milliseconds+1)*time.Millisecond, maxDeclinedWait)

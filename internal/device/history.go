@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/failover"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -59,7 +60,7 @@ func (hi *history) horizonOf(ctx context.Context, node *wire.RPCClient) (*Horizo
 		return nil, err
 	}
 	head, e := hi.head(), new(proof.Horizon)
-	limit, cancel := context.WithTimeout(ctx, maxTimeoutScale*callTimeout)
+	limit, cancel := context.WithTimeout(ctx, failover.MaxScale*callTimeout)
 	defer cancel()
 	if err := node.Call(limit, wire.CallHorizon, &wire.Range{From: 1, To: head.Size}, e); err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/failover"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -42,7 +43,7 @@ func (errFalseOffer) Error() string {
 const (
 	// countersignWithin is how long a job goes on while a result of its own is not countersigned.
 	countersignWithin = 10 * time.Second
-	// firstCountersignPause is about what a release takes near the nodes. It doubles up to maxBackoff.
+	// firstCountersignPause is about what a release takes near the nodes. It doubles up to failover.MaxBackoff.
 	firstCountersignPause = 2 * time.Millisecond
 )
 
@@ -305,7 +306,7 @@ func (j *job) awaitCountersigned(ctx context.Context, size uint64) error {
 	if !j.enrolled {
 		return j.syncJournal()
 	}
-	for pause := time.Duration(0); j.verifier.Countersigned() < size; pause = min(max(2*pause, firstCountersignPause), maxBackoff) {
+	for pause := time.Duration(0); j.verifier.Countersigned() < size; pause = min(max(2*pause, firstCountersignPause), failover.MaxBackoff) {
 		err := j.askForTally(ctx, size, pause)
 		if errors.Is(err, ErrNoAnswer) {
 			return ErrNotCountersigned

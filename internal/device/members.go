@@ -44,7 +44,7 @@ func (se *session) followNodes() {
 		if se.conn == nil { // No node can send it away, and few nodes are soon replaced.
 			pause = min(pause, time.Duration(max(len(se.nodes()), 3))*time.Second)
 		}
-		isIdle := !se.outstanding() && time.Since(se.lastAnswered) >= pause
+		isIdle := !se.outstanding() && time.Since(se.watch.LastAnswered) >= pause
 		se.mu.Unlock()
 		if isIdle && time.Since(asked) >= pause {
 			sleep(se.ctx, rand.N(pause))

@@ -40,7 +40,7 @@ const (
 // hearChecking takes a node's word that the blocks of the oldest update are being seen
 // to. The time is not given anew at each node, or all could hold the device in turn. The mutex is held.
 func (se *session) hearChecking(now time.Time) {
-	se.lastHeard = now
+	se.watch.LastHeard = now
 	if len(se.pipeline.inFlight) == 0 {
 		return
 	}
@@ -49,7 +49,7 @@ func (se *session) hearChecking(now time.Time) {
 		f.checkingUntil = now.Add(checkTime(f.op.Update.Changes))
 	}
 	if now.Before(f.checkingUntil) {
-		se.lastAnswered = now
+		se.watch.LastAnswered = now
 		se.config.Activity.NoteVerified()
 	}
 }

@@ -40,7 +40,7 @@ func TestANodeIsBelievedToBeCheckingOnlyAsLongAsTheBlocksNeed(t *testing.T) {
 		for _, after := range []time.Duration{0, need / 2, need} {
 			d.session.hearChecking(began.Add(after))
 		}
-		if believed := d.session.lastAnswered.Sub(began); believed != need/2 {
+		if believed := d.session.watch.LastAnswered.Sub(began); believed != need/2 {
 			t.Errorf("the node was believed for %v, and the blocks need %v", believed, need)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/failover"
 	"forkguard.dev/forkguard/internal/device/pace"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/sys/durable"
@@ -220,7 +221,7 @@ func (sc *spotChecker) advancePick(p *pick, end uint64) {
 	sc.mu.Unlock()
 	reached, err := sc.spotCheck(sc.ctx, p, from, end)
 	if err != nil && !errors.As(err, new(*verify.Alarm)) {
-		sleepBeforeRetry(sc.ctx, maxTimeoutScale)
+		sleepBeforeRetry(sc.ctx, failover.MaxScale)
 	}
 	sc.mu.Lock()
 	if err == nil {

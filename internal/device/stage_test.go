@@ -92,7 +92,7 @@ func (s *stage) listenForSessions() <-chan *wire.Conn {
 		}
 		<-s.ctx.Done()
 	})
-	s.locked(func(d *Device) { d.session.heavyUntil = time.Now().Add(time.Hour) }) // so that he does not hang up on a slow test
+	s.locked(func(d *Device) { d.session.watch.BePatient(time.Now().Add(time.Hour)) }) // so that he does not hang up on a slow test
 	s.addr.Store(l.Addr().String())
 	return conns
 }
