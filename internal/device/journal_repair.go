@@ -122,6 +122,6 @@ func (d *core) syncJournal() error {
 	d.mu.Unlock()
 	err := d.journal.sync()
 	d.mu.Lock()
-	d.leaser.ahead.markBusy(time.Now()) // the caller has been waiting, and not pausing
+	d.leaser.ahead.MarkBusy(time.Now()) // the caller has been waiting, and not pausing
 	return d.journalFailed(err)
 }

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/demand"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
@@ -332,7 +333,7 @@ func TestOnlyALeaseEndsForLackOfUse(t *testing.T) {
 	s := newTreeStage(t)
 	lock := s.takeRootLock()
 	s.locked(func(d *Device) {
-		s.lease.used = elapsed.Now() - 2*idleLease
+		s.lease.used = elapsed.Now() - 2*demand.IdleLease
 		lock.used = s.lease.used
 		d.leaser.endIdleLeases()
 	})

@@ -62,7 +62,7 @@ func (ls *leaser) lookUpLeased(q *format.Query) (reading *ReadResult, more []for
 		return nil, nil
 	}
 	h.used = now
-	ls.ahead.earn(time.Now())
+	ls.ahead.Earn(time.Now())
 	if !h.current {
 		return nil, h.queriesAbove(q.Path)
 	}
@@ -78,7 +78,7 @@ func (ls *leaser) lookUpLeased(q *format.Query) (reading *ReadResult, more []for
 		}
 		return reading, nil
 	}
-	if q.Kind != format.Stat || len(q.Path) == len(h.Path) || !ls.ahead.allows() {
+	if q.Kind != format.Stat || len(q.Path) == len(h.Path) || !ls.ahead.Allows() {
 		return nil, nil
 	}
 	dir := h.deepestKnown(q.Path[:len(q.Path)-1])
@@ -208,7 +208,7 @@ func (ls *leaser) cacheListings(h *Hold, queries []format.Query, found []state.A
 	for i := range queries {
 		q, f := &queries[i], &found[i]
 		depth := len(h.ancestors) + 1
-		ls.ahead.spend(len(f.Children))
+		ls.ahead.Spend(len(f.Children))
 		switch {
 		case f.Status != format.OK:
 		case q.Kind == format.List && q.After == nil && !f.More:

@@ -112,7 +112,7 @@ func (ls *leaser) mayBeChangingByLink(e *format.Entry) bool {
 // applyToLeases keeps the leases in step with an update of the device's own that has applied.
 func (ls *leaser) applyToLeases(f *signedOp) {
 	changes := f.op.Update.Changes
-	ls.observeOwnChanges(changes)
+	ls.demand.ObserveOwnChanges(changes)
 	for _, h := range ls.holder.holds {
 		switch {
 		case h.Kind.IsLock() || h.ending:

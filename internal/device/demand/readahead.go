@@ -1,4 +1,4 @@
-package device
+package demand
 
 import (
 	"cmp"
@@ -21,32 +21,36 @@ const (
 	maxAheadDebt   = 4096 - minAheadCredit
 )
 
-// readAheadCredit says whether a device may list ahead.
-type readAheadCredit struct {
+// A ReadAhead says whether a device may list ahead.
+type ReadAhead struct {
 	entries int
 	busy    atomic.Pointer[time.Time] // when a read last began or ended; it needs no mutex
 }
 
-// earn counts a read that began at the given time.
-func (c *readAheadCredit) earn(began time.Time) {
-	if busy := cmp.Or(c.busy.Load(), new(time.Time)); c.entries > 0 && began.After(*busy) {
-		lost := began.Sub(*busy) / (pausePerRead / aheadPerRead)
+// Earn counts a read that began at the given time.
+func (c *ReadAhead) Earn(began time.Time) {
+	if busy := c.LastBusy(); c.entries > 0 && began.After(busy) {
+		lost := began.Sub(busy) / (pausePerRead / aheadPerRead)
 		c.entries -= int(min(lost, time.Duration(c.entries)))
 	}
 	c.entries = min(c.entries+aheadPerRead, maxAheadCredit)
-	c.markBusy(began)
+	c.MarkBusy(began)
 }
 
-// markBusy has the next pause begin no earlier than the given time.
-func (c *readAheadCredit) markBusy(at time.Time) {
+// LastBusy returns when the present pause began, or zero.
+func (c *ReadAhead) LastBusy() time.Time { return *cmp.Or(c.busy.Load(), new(time.Time)) }
+
+// MarkBusy has the next pause begin no earlier than the given time.
+func (c *ReadAhead) MarkBusy(at time.Time) {
 	if busy := c.busy.Load(); busy == nil || at.After(*busy) {
 		c.busy.Store(&at)
 	}
 }
 
-// spend pays for entries that were listed.
-func (c *readAheadCredit) spend(entries int) {
+// Spend pays for entries that were listed.
+func (c *ReadAhead) Spend(entries int) {
 	c.entries = max(c.entries-entries, -maxAheadDebt)
 }
 
-func (c *readAheadCredit) allows() bool { return c.entries >= minAheadCredit }
+// Allows reports whether there is enough credit.
+func (c *ReadAhead) Allows() bool { return c.entries >= minAheadCredit }
