@@ -19,3 +19,20 @@ func (c *Client) ZonesGivenTo(ctx context.Context, text string) (zones []format.
 	}
 	return zones, nil
 }
+
+// ZonesOpenTo returns the directory of each zone of which the job could get a key, with a client of its own making.
+func (c *Client) ZonesOpenTo(ctx context.Context, job *Client) (dirs []string, err error) {
+	keys, err := job.Decryptable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := c.device.KnownPolicy()
+	for _, key := range keys {
+		dir, err := c.spell(ctx, p, p.Rules[p.Keys[key].Zone].Path)
+		if err != nil {
+			return nil, err
+		}
+		dirs = append(dirs, dir)
+	}
+	return dirs, nil
+}

@@ -127,18 +127,22 @@ func (t *token) start() format.Checkpoint {
 func (t *token) isReadOnly() bool { return t != nil && t.grant.ReadOnly }
 
 // knownTags returns those of the first names of a path, if it leads to one of the token's directories or through one.
-func (t *token) knownTags(names []string) (format.Path, error) {
+func (t *token) knownTags(names []string) (known format.Path, _ error) {
 	if t == nil {
 		return nil, nil
 	}
+	isReached := false
 	for i, dir := range t.dirs {
 		own, _ := split(dir)
 		shared := min(len(own), len(names))
-		if slices.Equal(own[:shared], names[:shared]) {
-			return t.grant.Dirs[i][:shared], nil
+		if shared >= len(known) && slices.Equal(own[:shared], names[:shared]) {
+			known, isReached = t.grant.Dirs[i][:shared], true
 		}
 	}
-	return nil, because(ErrPermission, "permission denied: the token covers only %s", strings.Join(t.dirs, ", "))
+	if !isReached {
+		return nil, because(ErrPermission, "permission denied: the token covers only %s", strings.Join(t.dirs, ", "))
+	}
+	return known, nil
 }
 
 // knownName returns the last name of a path that leads to one of the directories of a token, or "". The token may be nil.
@@ -156,6 +160,14 @@ func (t *token) knownName(tags format.Path) string {
 func (t *token) reaches(tags format.Path) bool { return t == nil || t.grant.Reaches(tags) }
 
 var errKeysNowShared = because(ErrPermission, "the token's directory no longer has keys of its own: make a new token")
+
+// whyKeyless returns why a job cannot look inside a zone for which it has only a stand-in.
+func (t *token) whyKeyless(zone *format.Rule) error {
+	if t.grant.Covers(zone.Path) {
+		return errNotReader
+	}
+	return errKeysNowShared
+}
 
 // zoneOnTheWay is zone, but for a job that only passes through a zone and so lacks its keys. It then returns
 // a stand-in, under which nothing there can be decrypted, and nothing may be encrypted. A job passes only where its maker may.

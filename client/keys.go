@@ -304,7 +304,7 @@ func (k *keyring) locate(ctx context.Context, p *state.Policy, path string) (pla
 			err = k.enter(ctx, p, rule, &at)
 		}
 		if err == nil && at.isStandIn && i >= len(known) {
-			err = errKeysNowShared
+			err = k.token.whyKeyless(rule)
 		}
 		if err != nil {
 			break

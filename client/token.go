@@ -30,6 +30,10 @@ type TokenSpec struct {
 	// SharedKeys accepts directories that have no readers of their own. The token's keys then decrypt
 	// all else that has the same readers, by default the whole tree. See journal/bugs/token-opened-the-whole-tree.md.
 	SharedKeys bool
+	// NoInnerZones keeps jobs out of each directory inside Dirs that has readers of its own, now or later, unless Dirs names it too.
+	// Without it they go wherever the maker may. It gains safety, not speed: set it if the token's holder is trusted less than its maker.
+	// See journal/signing-on.md.
+	NoInnerZones bool
 }
 
 // A SharedKeysError refuses a token whose keys would open more than its directories. It is an [ErrInvalid].
@@ -138,6 +142,8 @@ func (s *TokenSpec) check() error {
 		return because(ErrInvalid, "a token is for 1 to %d directories", format.MaxScopeDirs)
 	case s.TTL < time.Second || s.TTL > MaxTokenTTL:
 		return because(ErrInvalid, "a token lasts from a second to a year")
+	case s.SharedKeys && s.NoInnerZones:
+		return because(ErrInvalid, "a token with SharedKeys cannot have NoInnerZones")
 	case !format.IsTokenName(s.Name):
 		return because(ErrInvalid, "a token's name is up to %d bytes of printable text", format.MaxTokenName)
 	}
@@ -188,11 +194,14 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 	if p.Settings.Apply < format.ApplyTokens {
 		return nil, because(ErrInvalid, "this file system is from before tokens: it gets them once it has root keys, and an administrator has changed its policy with this version")
 	}
+	if spec.NoInnerZones && p.Settings.Apply < format.ApplyRecalls {
+		return nil, because(ErrInvalid, `this file system cannot keep a token out of inner directories yet: have an administrator run "forkguard rekey"`)
+	}
 	t := &token{seed: secret.New(), head: c.device.HeadForToken()}
 	t.grant = format.TokenGrant{
 		Maker: me, Name: spec.Name, Key: t.key().Public(), WrapKey: secret.NewIdentity(t.key()).Public(),
-		ReadOnly: spec.ReadOnly, Confined: !spec.SharedKeys, Generation: p.Settings.Generation, Since: t.head.Size(),
-		Expires: uint64(c.device.Now().Add(spec.TTL + time.Second - 1).Unix()),
+		ReadOnly: spec.ReadOnly, Confined: !spec.SharedKeys, NoInnerZones: spec.NoInnerZones,
+		Generation: p.Settings.Generation, Since: t.head.Size(), Expires: uint64(c.device.Now().Add(spec.TTL + time.Second - 1).Unix()),
 	}
 	for _, dir := range spec.Dirs {
 		at, err := c.keys.locate(ctx, p, dir)

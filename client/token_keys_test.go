@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,4 +99,31 @@ func testNodesAdmitNoJobOfATokenWithYearsToRun(t *testing.T) {
 	cluster, _, bob, token := startForJobs(t, 1)
 	cluster.SetNodeClock(0, -2*client.MaxTokenTTL)
 	bob.job(token).isRefused("more than a year")
+}
+
+// holdsKeysOnlyOf fails if a job can get any key of a zone other than those of some directories.
+func (u user) holdsKeysOnlyOf(admin user, dirs ...string) {
+	u.t.Helper()
+	for _, dir := range fx.Must(admin.ZonesOpenTo(admin.ctx, u.Client)) {
+		if !slices.Contains(dirs, dir) {
+			u.t.Fatalf("a token for %q has a key of %s", dirs, dir)
+		}
+	}
+}
+
+func TestATokenIsNotGivenTheKeyThatItsDirectoryLeavesBehind(t *testing.T) {
+	faketime.Test(t, testATokenIsNotGivenTheKeyThatItsDirectoryLeavesBehind)
+}
+
+// Until its entries have been encrypted again, a directory that is made private needs a key of the zone above.
+func testATokenIsNotGivenTheKeyThatItsDirectoryLeavesBehind(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.mkzone("/out", everybody...)
+	job := bob.job(bob.confinedToken("/out"))
+	alice.ok(alice.RemoveRule(alice.ctx, "/out"))
+	alice.apply(alice.file("/out/f", "text"))
+	alice.ok(alice.BeginPrivate(alice.ctx, client.Rule{Path: "/out", Readers: who("bob"), Writers: who("bob")}))
+	job.holdsKeysOnlyOf(alice, "/out")
+	alice.makePrivate("/out", "bob")
+	job.reads("/out/f", "text")
 }

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
+	"slices"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/seeded"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // Readers and keys change, and some of those calls are interrupted. After each, a
@@ -71,6 +74,74 @@ func mixKeyChangesAndJobs(t *testing.T, rng *rand.Rand) {
 				job.reads(dir+"/f", saved[dir])
 				saved[dir] = fmt.Sprint(step, i)
 				job.apply(job.file(dir+"/f", saved[dir]))
+			}
+		}
+		fresh.ok(fresh.Close(fresh.ctx))
+	}
+}
+
+// Zones come and go in and around a token's directories, and readers, groups and keys change.
+// Jobs never get a key of a zone that the token does not name, and work in the others wherever its maker can.
+func TestATokenWithNoInnerZonesHasOnlyThoseThatItNames(t *testing.T) {
+	skip.Slow(t)
+	for seed := range seeded.Seeds(t, 3) {
+		faketime.Run(t, fmt.Sprint(seed), func(t *testing.T) { mixZonesAndJobs(t, rand.New(rand.NewPCG(seed, 0))) })
+	}
+}
+
+func mixZonesAndJobs(t *testing.T, rng *rand.Rand) {
+	_, alice, bob := start(t, 1)
+	named := []string{"/out", "/out/way/named"}
+	dirs := []string{"/out", "/out/a", "/out/b", "/out/way", "/out/way/named", "/out/way/named/c"}
+	isZone := map[string]bool{"/out": true}
+	alice.ok(alice.AddToGroup(alice.ctx, "team", "alice"))
+	alice.mkzone("/out", everybody...)
+	for _, dir := range dirs[1:] {
+		alice.apply(client.Mkdir(dir, none))
+	}
+	token := bob.token(client.TokenSpec{Dirs: named, NoInnerZones: true})
+	running := bob.job(token)
+
+	for step := range 8 {
+		dir := dirs[rng.IntN(len(dirs))]
+		readers := [][]string{everybody, who("alice", "bob"), who("@team"), who("alice")}[rng.IntN(4)]
+		switch choice := rng.IntN(8); {
+		case choice == 0:
+			alice.ok(alice.ReplaceKeys(alice.ctx))
+		case choice == 1:
+			alice.ok(alice.AddToGroup(alice.ctx, "team", "bob"))
+		case choice == 2:
+			alice.ok(alice.AddToGroup(alice.ctx, "team", "bob"))
+			alice.ok(alice.RemoveFromGroup(alice.ctx, "team", "bob"))
+		case choice == 3 && !isZone[dir]:
+			alice.ok(alice.BeginPrivate(alice.ctx, client.Rule{Path: dir, Readers: readers, Writers: readers}))
+			running.holdsKeysOnlyOf(alice, named...)
+			fallthrough
+		default:
+			alice.makePrivate(dir, readers...)
+			alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: dir, Readers: readers, Writers: readers}))
+			isZone[dir] = true
+		}
+
+		fresh := bob.job(token)
+		fresh.holdsKeysOnlyOf(alice, named...)
+		for _, dir := range dirs {
+			zone, file, text := dir, dir+"/f", fmt.Sprint(step)
+			for !isZone[zone] {
+				zone = path.Dir(zone)
+			}
+			alice.apply(alice.file(file, text))
+			_, _, makers := bob.ReadFile(bob.ctx, file)
+			for _, job := range []user{running, fresh} {
+				if errors.Is(makers, client.ErrPermission) || !slices.Contains(named, zone) {
+					_, _, err := job.ReadFile(job.ctx, file)
+					job.is(err, client.ErrPermission)
+					job.is(job.try(client.Unlink(file)), client.ErrPermission)
+					continue
+				}
+				bob.ok(makers)
+				job.reads(file, text)
+				job.apply(job.file(file, text))
 			}
 		}
 		fresh.ok(fresh.Close(fresh.ctx))

@@ -33,9 +33,18 @@ const (
 var errTokenLacksKey = because(ErrPermission, "the token has not been given the new keys of this directory: have an administrator run \"forkguard rekey\", or make a new token")
 
 // needsZone reports whether a token covers all that a zone's keys encrypt or, unless it is confined, any of that.
+// One with no inner zones must name the zone's directory.
 func needsZone(p *state.Policy, t *format.TokenGrant, zone *format.Rule) bool {
+	if t.NoInnerZones {
+		return t.Names(zone.Path)
+	}
 	isInZone := func(dir format.Path) bool { return p.Zone(dir).ID == zone.ID }
 	return t.Covers(zone.Path) || !t.Confined && slices.ContainsFunc(t.Dirs, isInZone)
+}
+
+// needsFormerKey reports whether a token gets the key that one of its zones has from before an unfinished break. That may be a key of the zone above.
+func needsFormerKey(p *state.Policy, t *format.TokenGrant, zone *format.Rule) bool {
+	return zone.IsUnfinished() && (!t.Confined || needsZone(p, t, &p.Rules[p.Keys[zone.Break.Former].Zone]))
 }
 
 // zonesOfToken returns those that it needs and that its maker can reach, outermost first.
@@ -63,7 +72,7 @@ func (k *keyring) wrapForToken(ctx context.Context, p *state.Policy, t *format.T
 		if !zone.LeadsToFirst() {
 			sets = append(sets, zone.First())
 		}
-		if rule.IsUnfinished() { // no token is made for such a zone, so this one was given those keys before
+		if needsFormerKey(p, t, rule) {
 			sets = append(sets, zone.Generation(rule.Break.Former))
 		}
 		for _, keys := range sets {
@@ -240,7 +249,7 @@ func (c *Client) sendTokenKeys(ctx context.Context, p *state.Policy, tokens []fo
 // findForJob is find for a key that the token did not come with.
 func (k *keyring) findForJob(caller context.Context, known secret.Set, p *state.Policy, key *format.ZoneKey) (*secret.Zone, error) {
 	t := &k.token.grant
-	isFormer := func(zone *format.Rule) bool { return zone.IsUnfinished() && zone.Break.Former == key.ID }
+	isFormer := func(zone *format.Rule) bool { return needsFormerKey(p, t, zone) && zone.Break.Former == key.ID }
 	isNeeded := needsZone(p, t, &p.Rules[key.Zone]) || slices.ContainsFunc(zonesOfToken(p, t), isFormer)
 	if !isNeeded || p.Rules[key.Zone].Removed {
 		return nil, errNotReader

@@ -1,7 +1,7 @@
 # Signing on
 
 4,000 fingerprints had to be confirmed by hand, and every pipeline stored a token. The service that ends both is an administrator that believes a provider, so the design is a list of who could become whom.
-It adds nothing to the core, and no name to `client`.
+It uses only the public `client`, to which it adds one flag of a token.
 
 ## The choices
 
@@ -27,6 +27,17 @@ The record is in a private directory, so it outlasts the service's disk. A prote
 
 **Jobs share tokens.** A user can have 1,024, and there may be 10,000 jobs at once. A rule's token is handed out for a quarter of its time, so each rule has about five.
 
+**A lent token has only the zones that it names.** Whoever makes a private directory gives its keys to every token that covers it, so no check by the service can be in time.
+The limit has to be in the signed grant, where that administrator's client finds it: `NoInnerZones`. Apply honours it too, since a job with no keys could still remove entries.
+
+| which inner zones such a token gets | why not |
+| --- | --- |
+| those that are older than the token | a rule's readers can be narrowed later, and the service must still look for private ones at each trade |
+| those that everyone reads | `everyone` can become a group that holds everyone. No reader is lost, so no key is replaced, and the token keeps it |
+| none, unless its paths name them | chosen: it depends on no readers, groups or dates, and the service's search is gone |
+
+Apply does not check which keys an administrator wraps to a token. A refused update is shown whole, so the refusal would come after the leak.
+
 **`user sync` changes only the groups that it is given.** Taking all that the file names would miss a group whose last member has left, and would let anybody who can make a group in the directory join one of that name here.
 Its limit is ten people and not a share, since 5% of 4,000 would pass a file that has lost 200 rows.
 
@@ -37,6 +48,9 @@ Its limit is ten people and not a share, since 5% of 4,000 would pass a file tha
 - The same review kept three leavers in: one whose user has a capital, one in a second column of status, and one under a heading where "true" means gone. It no longer guesses what a yes means.
 - One service served both people and jobs, and refused a trade while a private directory lay inside the rule's paths. An independent test made one after the trade, and the running token was given its keys,
   since its maker was an administrator. Jobs now have a service of their own, whose user is none, and that check is gone.
+- That was not enough where the service's user was named as a reader of the later directory, which took the flag above.
+- Listing the routes to a key for that fix found one more, for every confined token. If its directory lost its rule and was then made private with files in it, the token was given the key that those files had: the root's.
+  A comment said that it must have had that key before. `needsFormerKey` now asks.
 
 ## Speed
 
@@ -54,9 +68,6 @@ A third run lost 1,247 s, and timed out while it was setting up.
 
 ## What stands in the way
 
-- A lent token still opens a private directory that is made later inside its paths, if the service's user is a reader (`TestALentTokenDoesNotOpenALaterDirectoryOfItsMakers`). The service cannot prevent that:
-  whoever makes the directory gives its keys to every token that covers it (`needsZone`), and a revocation would come after the leak. A fix needs a field in the signed `TokenGrant` which limits a token to the zones of its own paths.
-  `needsZone`, and the verified state's checks of a job and of the keys that it is given, must honour that field, so it needs a new version of apply. `TokenSpec` then offers it, and the service always sets it. This has not been tried.
 - Leavers are revoked one after another, and each waits two seconds for the old keys to lapse. Hundreds at once need a call in `client` that revokes many users in one step.
 - Only glewlwyd has been tried. The examples for GitHub Actions, GitLab and Kubernetes have never run there.
 - Another account on the person's machine can listen on the port first, and catch the code of a link that it has sent her.

@@ -9,7 +9,7 @@ Sign-on was tried through its package, with a mock provider, and the rest with t
 | --- | --- | --- | --- |
 | leak | `TestALentTokenDoesNotOpenALaterPrivateDirectory` | Only the moment of a trade was guarded, and a running token gets the keys of all that its maker may read | fixed |
 | leak | `TestARuleDoesNotOpenAnotherRulesPrivateDirectory` | That fix deleted the guard. But the service's user must be a reader for all of its rules | fixed |
-| leak | `TestALentTokenDoesNotOpenALaterDirectoryOfItsMakers` | As the first, where the service's user is named as a reader | **open** |
+| leak | `TestALentTokenDoesNotOpenALaterDirectoryOfItsMakers` | As the first, where the service's user is named as a reader | fixed |
 | wrong answer | `TestALeaverWhoseNameIsAWholeAddressStaysOut` | `user sync` took two names for one person, and a sign-on did not | fixed |
 | stale answer | `rotated-empty-log-stops-growing-among-many-open-files` | All empty files have one hash | fixed |
 | wrong outcome | `save-again-leaves-a-directory-empty-that-it-has-made-anew` | What was cleared is put back only at a free name. The recorder's `recovery` found it, with seed 4141, and `2f4f95cf` has it too | fixed |

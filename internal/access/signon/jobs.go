@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -111,7 +110,7 @@ func (l *lender) try(ctx context.Context) error {
 // lend returns a token that lasts for the rule's time, and up to a quarter more.
 func (l *lender) lend(ctx context.Context) (Loan, error) {
 	loan, err, _ := l.asking.Do("", func() (any, error) {
-		if err := l.checkReach(ctx); err != nil {
+		if err := l.checkMaker(ctx); err != nil {
 			return Loan{}, err
 		}
 		if time.Until(l.latest.Expires) >= l.TTL {
@@ -120,37 +119,24 @@ func (l *lender) lend(ctx context.Context) (Loan, error) {
 				return l.latest, err
 			}
 		}
-		token, info, err := l.client.CreateToken(ctx, client.TokenSpec{Name: l.Name, Dirs: l.Paths, ReadOnly: !l.Write, TTL: l.TTL + l.TTL/4})
+		spec := client.TokenSpec{Name: l.Name, Dirs: l.Paths, ReadOnly: !l.Write, TTL: l.TTL + l.TTL/4, NoInnerZones: true}
+		token, info, err := l.client.CreateToken(ctx, spec)
 		l.latest = Loan{token, info.ID, info.Expires}
 		return l.latest, err
 	})
 	return loan.(Loan), err
 }
 
-// checkReach keeps a token from opening a private directory that its rule has overlooked. It opens all inside
-// its paths that its maker may read, which for an administrator are even those that are made later.
-func (l *lender) checkReach(ctx context.Context) error {
+// checkMaker refuses an administrator, who reads every directory: taking her out of a directory's readers would stop no job.
+func (l *lender) checkMaker(ctx context.Context) error {
 	policy, err := l.client.Policy(ctx)
 	if err != nil {
 		return err
 	}
-	maker := userOf(policy, l.client.Status().User, "")
-	if maker.Admin {
-		return fmt.Errorf("%s is an administrator, whose tokens would open private directories: run the service for jobs as another user", maker.Name)
+	if maker := userOf(policy, l.client.Status().User, ""); maker.Admin {
+		return fmt.Errorf("%s is an administrator, whom no directory can shut out: run the service for jobs as another user", maker.Name)
 	}
-	namesMaker := func(reader string) bool {
-		group, isGroup := strings.CutPrefix(reader, "@")
-		return reader == maker.Name || isGroup && slices.Contains(maker.Groups, group)
-	}
-	rules, err := l.client.Rules(ctx)
-	for _, r := range rules {
-		isOpened := slices.ContainsFunc(r.Readers, namesMaker) && !slices.Contains(r.Readers, client.Everyone)
-		isInside := slices.ContainsFunc(l.Paths, func(dir string) bool { return strings.HasPrefix(r.Path, dir+"/") })
-		if isOpened && isInside && !slices.Contains(l.Paths, r.Path) {
-			return fmt.Errorf("the token would open the private directory %s: move that, or add it to the paths", r.Path)
-		}
-	}
-	return err
+	return nil
 }
 
 // spent remembers the identity tokens that have been traded, across restarts too. Each is an empty file, in a folder for the hour in which it expires.

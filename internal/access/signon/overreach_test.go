@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // "user sync" takes bob@example.com and bob for one person, and so must a sign-on.
@@ -67,7 +66,6 @@ func TestARuleDoesNotOpenAnotherRulesPrivateDirectory(t *testing.T) {
 
 // The directory is made for a rule that is yet to be written, while another rule's job is running.
 func TestALentTokenDoesNotOpenALaterDirectoryOfItsMakers(t *testing.T) {
-	openbug.Expect(t)
 	c := withJobs(t)
 	loan, err := c.trade("test", nil)
 	must(t, err)
@@ -80,7 +78,7 @@ func TestALentTokenDoesNotOpenALaterDirectoryOfItsMakers(t *testing.T) {
 	job, err := client.Open(t.Context(), client.Options{Home: dir})
 	must(t, err)
 	defer job.Close(t.Context())
-	if text, _, err := job.ReadFile(t.Context(), "/out/keys/release"); err == nil {
-		openbug.Shown(t, "a job has read %q, though a trade would now be refused", text)
+	if text, _, err := job.ReadFile(t.Context(), "/out/keys/release"); !errors.Is(err, client.ErrPermission) {
+		t.Errorf("a job has read %q: %v", text, err)
 	}
 }

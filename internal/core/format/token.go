@@ -67,7 +67,9 @@ type TokenGrant struct {
 	Unattended bool
 	// Confined says that it is given no key that opens anything outside Dirs. Tokens from before version 7 of apply are not.
 	Confined bool
-	Expires  uint64 // in Unix seconds
+	// NoInnerZones limits it to the zones that Dirs name. It stops at any other inside them, whenever that was made. From version 10 of apply.
+	NoInnerZones bool
+	Expires      uint64 // in Unix seconds
 	// Generation is the history's. A later one may have been chosen without the token's revocation.
 	Generation uint32
 	// Since is the size of the head from which its jobs start. Nodes show them no earlier epoch.
@@ -85,7 +87,7 @@ func (t *TokenGrant) body(c *codec.Coder) {
 	if t.Tags() > MaxScopeTags {
 		c.Fail("a token for too many names")
 	}
-	c.Flags(&t.ReadOnly, &t.Unattended, &t.Confined)
+	c.Flags(&t.ReadOnly, &t.Unattended, &t.Confined, &t.NoInnerZones)
 	codec.Uint(c, &t.Expires)
 	codec.Uint(c, &t.Generation)
 	codec.Uint(c, &t.Since)
@@ -119,10 +121,18 @@ func (t *TokenGrant) Claim(fs Hash) Claim { return Claim{DomainToken, fs, t.Dige
 // Covers reports whether a path is one of the token's directories, or inside one.
 func (t *TokenGrant) Covers(path Path) bool { return slices.ContainsFunc(t.Dirs, path.Within) }
 
-// Reaches reports whether the token covers a path, or the way to one of its directories leads through it.
-func (t *TokenGrant) Reaches(path Path) bool {
-	return t.Covers(path) || slices.ContainsFunc(t.Dirs, func(dir Path) bool { return dir.Within(path) })
+// Names reports whether a path is one of the token's directories.
+func (t *TokenGrant) Names(path Path) bool {
+	return slices.ContainsFunc(t.Dirs, func(dir Path) bool { return slices.Equal(dir, path) })
 }
+
+// LeadsToDir reports whether a path is one of the token's directories, or on the way to one.
+func (t *TokenGrant) LeadsToDir(path Path) bool {
+	return slices.ContainsFunc(t.Dirs, func(dir Path) bool { return dir.Within(path) })
+}
+
+// Reaches reports whether the token covers a path, or the way to one of its directories leads through it.
+func (t *TokenGrant) Reaches(path Path) bool { return t.Covers(path) || t.LeadsToDir(path) }
 
 func (t *TokenGrant) coversParent(path Path) bool {
 	return len(path) > 0 && t.Covers(path[:len(path)-1])

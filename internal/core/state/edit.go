@@ -193,7 +193,7 @@ func (ed *editor) permit(path format.Path) format.Status {
 	if ed.token != nil {
 		writer = ed.token.Maker
 	}
-	if !ed.policy.MayWrite(writer, rule) || !tokenWrites(ed.token, path, rule) {
+	if !ed.policy.MayWrite(writer, rule) || !ed.policy.tokenWrites(ed.token, path, rule) {
 		return format.Denied
 	}
 	return ed.confine(rule)

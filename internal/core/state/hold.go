@@ -285,9 +285,9 @@ func (s *State) newHold(w *merkle.Walk, by *format.Structure, t *format.Acquire)
 		inside, _ = split(t.Path)
 	}
 	rule := s.Policy.Rule(inside)
-	h.writable = s.Policy.MayWrite(device, rule) && tokenWrites(token, t.Path, rule)
+	h.writable = s.Policy.MayWrite(device, rule) && s.Policy.tokenWrites(token, t.Path, rule)
 	switch {
-	case !s.Policy.mayReadInside(device, inside), !s.Policy.tokenPasses(token, inside):
+	case !s.Policy.mayReadInside(device, inside), !s.Policy.tokenPasses(token, inside), !s.Policy.tokenEnters(token, inside):
 		return h, format.Denied
 	case t.Kind.IsLock() && entry.ID != t.File:
 		return h, format.Conflict

@@ -152,7 +152,8 @@ func (e *EpochBuilder) createToken(s *format.Structure) format.Status {
 	isCurrent := t.Generation == e.Policy.Settings.Generation && t.Expires <= lastExpiry
 	// The update's time is its maker's word. Nodes hold the expiry against their own clocks when they admit a job.
 	isTooLong := e.Policy.Settings.Apply >= format.ApplyBars && t.Expires > seconds(s.Update.Time)+format.MaxTokenLife
-	if t.Maker != s.Device || !isCurrent || isTooLong || !e.Policy.SignedByMaker(t) {
+	isTooNew := t.NoInnerZones && e.Policy.Settings.Apply < format.ApplyRecalls
+	if t.Maker != s.Device || !isCurrent || isTooLong || isTooNew || !e.Policy.SignedByMaker(t) {
 		return format.Invalid
 	}
 	var list tokenList
@@ -250,8 +251,13 @@ func (p *Policy) SignedByMaker(t *format.TokenGrant) bool {
 
 // tokenWrites reports whether a token, unless it is nil, allows writing at a path that a rule governs.
 // None writes in a protected directory, whose readers take nobody's word for it that a token still works.
-func tokenWrites(t *format.TokenGrant, path format.Path, r *format.Rule) bool {
-	return t == nil || !t.ReadOnly && r.Chain == 0 && t.Covers(path)
+func (p *Policy) tokenWrites(t *format.TokenGrant, path format.Path, r *format.Rule) bool {
+	return t == nil || !t.ReadOnly && r.Chain == 0 && t.Covers(path) && (p.tokenEnters(t, r.Path) || t.Names(path))
+}
+
+// tokenEnters reports whether a token, unless it is nil, is not kept out of the zone of what is inside dir.
+func (p *Policy) tokenEnters(t *format.TokenGrant, dir format.Path) bool {
+	return t == nil || !t.NoInnerZones || t.Names(p.Zone(dir).Path)
 }
 
 // MayReach reports whether a device may read what is inside dir, and inside every directory above it.
@@ -277,8 +283,11 @@ func (p *Policy) tokenAllows(t *format.TokenGrant, c *format.Change) bool {
 	}
 	displaces := c.Action.Moves() || c.Action == format.Remove || c.Action == format.RemoveDir || c.Action == format.RemoveTree
 	mayName := func(path format.Path) bool {
-		leadsToDir := slices.ContainsFunc(t.Dirs, func(dir format.Path) bool { return dir.Within(path) })
-		return p.tokenPasses(t, path[:max(len(path)-1, 0)]) && !(displaces && leadsToDir)
+		parent := path[:max(len(path)-1, 0)]
+		if t.LeadsToDir(path) {
+			return p.tokenPasses(t, parent) && !displaces
+		}
+		return p.tokenPasses(t, parent) && p.tokenEnters(t, parent)
 	}
 	return mayName(c.Path) && (!c.Action.HasTo() || mayName(c.To))
 }

@@ -264,22 +264,54 @@ func TestAJobsTakeClearsWhatKilledJobsLeftInItsSlot(t *testing.T) {
 	w.wantClock(2, renewed, 0)
 }
 
+func (w *world) setZone(id format.RuleID, dir string, readers format.UserSet) {
+	w.t.Helper()
+	e := rules(format.Rule{ID: id, Path: fx.Path(dir), Writers: format.UserSet{Everyone: true}, Readers: &readers})
+	key := format.KeyID(len(w.Policy.Keys))
+	e.Keys = []format.ZoneKey{{ID: key, Zone: id, Check: format.Hash{byte(key)}}}
+	w.amendPresent(e)
+}
+
+func TestAJobStopsAtAnInnerZoneThatItsTokenDoesNotName(t *testing.T) {
+	w := newPresentWorld(t)
+	all := format.UserSet{Everyone: true}
+	grant := tokenFor("lent", "out")
+	grant.Dirs, grant.NoInnerZones = append(grant.Dirs, fx.Path("out/keys/way/named")), true
+	job, plain := w.jobOf(grant), w.jobOf(tokenFor("plain", "out"))
+	for i, dir := range []string{"out", "out/keys", "out/keys/way/named"} {
+		if i == 2 {
+			w.expect(format.OK, w.update(0, mkdir("out/keys/way")))
+		}
+		w.expect(format.OK, w.update(0, mkdir(dir)))
+		w.setZone(format.RuleID(i+1), dir, all)
+	}
+	w.expect(format.OK, as(plain, w.update(0, fx.Write("out/keys/f", 1))))
+	w.expect(format.OK, as(job, w.update(0, fx.Write("out/f", 1), fx.Do(format.EnsureDir, "out/keys/way"))))
+	w.expect(format.OK, as(job, w.update(0, fx.Write("out/keys/way/named/f", 1), fx.Do(format.SetAttr, "out/keys/way/named"))))
+	for name, c := range map[string]format.Change{
+		"a write":                  fx.Write("out/keys/f", 2),
+		"a removal":                fx.Do(format.Remove, "out/keys/f"),
+		"a look":                   fx.Do(format.Check, "out/keys/f"),
+		"a move out":               fx.Move("out/keys/f", "out/g"),
+		"attributes along the way": fx.Do(format.SetAttr, "out/keys/way"),
+	} {
+		if got := w.epoch(as(job, w.update(0, c)))[0].Status; got != format.Denied {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+	w.expect(format.Denied, as(job, w.renewal(0, lease(1, format.SharedLease, "out/keys"))))
+}
+
 func TestAJobStopsWhereItsMakerIsShutOutOnTheWay(t *testing.T) {
 	w, _ := tokenWorld(t)
 	all := format.UserSet{Everyone: true}
-	zone := func(id format.RuleID, dir string, readers format.UserSet) {
-		e := rules(format.Rule{ID: id, Path: fx.Path(dir), Writers: all, Readers: &readers})
-		key := format.KeyID(len(w.Policy.Keys))
-		e.Keys = []format.ZoneKey{{ID: key, Zone: id, Check: format.Hash{byte(key)}}}
-		w.amendPresent(e)
-	}
 	w.expect(format.OK, w.update(0, mkdir("team")))
-	zone(1, "team", all)
+	w.setZone(1, "team", all)
 	w.expect(format.OK, w.update(0, mkdir("team/out")))
-	zone(2, "team/out", all)
+	w.setZone(2, "team/out", all)
 	job := w.jobOf(tokenFor("inner", "team/out"))
 	w.expect(format.OK, as(job, w.update(0, fx.Write("team/out/f", 1))))
-	zone(1, "team", format.UserSet{Users: []format.UserID{0}})
+	w.setZone(1, "team", format.UserSet{Users: []format.UserID{0}})
 	w.expect(format.Denied, as(job, w.update(0, fx.Write("team/out/f", 2))))
 	w.expect(format.Denied, as(job, w.update(0, fx.Do(format.Check, "team/out/f"))))
 	w.expect(format.Denied, as(job, w.renewal(0, lease(1, format.SharedLease, "team/out"))))
@@ -328,4 +360,15 @@ func TestATokensKeysComeInPagesThatEndWithIt(t *testing.T) {
 	w.expect(format.OK, w.revocation(1, job))
 	w.expect(format.OK, w.creation(job.Token))
 	give(format.OK, 0, full, full)
+}
+
+func TestEarlierRulesTakeNoTokenWithNoInnerZones(t *testing.T) {
+	w := newPresentWorld(t)
+	older := *w.Policy
+	older.Settings.Apply = format.ApplySegments
+	w.Policy = &older
+	grant := tokenFor("lent", "out")
+	w.expect(format.OK, w.creation(grant))
+	grant.NoInnerZones = true
+	w.expect(format.Invalid, w.creation(grant))
 }
