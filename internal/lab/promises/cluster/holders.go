@@ -45,6 +45,24 @@ func (c *conductor) newcomer(ctx context.Context, role string, dial dialFunc) *c
 	return must(client.Open(ctx, client.Options{Home: c.home(name), Dial: dial}))
 }
 
+// newcomers returns several, and what closes their devices.
+func (c *conductor) newcomers(role string, count int) (devices []*client.Client, leave func()) {
+	for range count {
+		devices = append(devices, c.newcomer(context.Background(), role, nil))
+	}
+	return devices, func() {
+		for _, d := range devices {
+			c.demand(ruleNoFailure, "close a device of "+role, patiently(d.Close))
+		}
+	}
+}
+
+func patiently(f func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return f(ctx)
+}
+
 func (c *conductor) cutStray() (mend func()) {
 	c.say("cut off the holder")
 	address := workerAddress(strayNumber)

@@ -39,6 +39,9 @@ const (
 	ruleFullDisks      = "full-disks"
 	ruleTrees          = "trees"
 	ruleFolders        = "folders"
+	ruleImages         = "images"
+	ruleDeferred       = "deferred"
+	ruleGateways       = "gateways"
 	ruleRevoked        = "revoked"
 	ruleMalice         = "malice"
 
