@@ -99,7 +99,7 @@ func (f *Frontend) status() *wire.NodeStatus {
 		Drained: drained, CannotDrain: cannotDrain, Trouble: trouble, DiskTotal: total, DiskFree: free,
 		Refilled: f.Blocks.Refilled(), MadeUpFor: f.Blocks.MadeUpFor(),
 	}
-	if f.Swept != nil {
+	if f.Swept != nil && !f.Closed() { // Close does not wait for serveStatus, so the ledger may be closed too.
 		status.Horizon, status.Swept = f.Ledger.History.Horizon(), f.Swept()
 	}
 	if f.Census != nil {

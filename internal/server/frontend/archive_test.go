@@ -161,3 +161,26 @@ func testWorkStopsWhenItsClientHasGone(t *testing.T) {
 		l.must(l.ctx.Err())
 	}
 }
+
+// refilledBlocks is as much of a block store as a status needs.
+type refilledBlocks struct{ Blocks }
+
+func (refilledBlocks) Refilled() bool             { return true }
+func (refilledBlocks) MadeUpFor() []format.NodeID { return nil }
+
+// Swept may read the ledger's database, which panics once it is closed.
+func TestAClosedFrontendGivesAStatusThatNeedsNoLedger(t *testing.T) {
+	c := newBusyScene(t, time.Millisecond)
+	c.Blocks = refilledBlocks{}
+	c.Condition = func() (bool, bool, string) { return false, false, "" }
+	c.Disk = func() (uint64, uint64) { return 0, 0 }
+	c.Swept = func() uint64 { return 7 }
+	if got := c.status().Swept; got != 7 {
+		t.Errorf("while it is open, it has swept up to %d", got)
+	}
+	c.stop()
+	c.Swept = func() uint64 { t.Error("it asks the collector of a ledger that may be closed"); return 7 }
+	if got := c.status(); got.Size != c.tip.Size() || got.Swept != 0 {
+		t.Errorf("once it is closed, it has the size %d and has swept up to %d", got.Size, got.Swept)
+	}
+}
