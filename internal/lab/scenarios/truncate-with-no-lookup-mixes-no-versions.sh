@@ -18,6 +18,9 @@ for at in range(0, size, 2 * mmap.PAGESIZE): memory[at] = ord("A")
 put(b"n" * size)
 try: os.truncate(f"/proc/self/fd/{f}", size - 1); sys.exit("the truncation has succeeded")
 except OSError as e: assert e.errno == errno.EIO
-assert open(bob, "rb").read() == b"n" * size
+memory.close()
+try: os.close(f); sys.exit("close has confirmed the stores")
+except OSError as e: assert e.errno == errno.EIO
+assert open(bob, "rb").read() == open(alice, "rb").read() == b"n" * size
 assert [set(open(copy, "rb").read()) for copy in glob.glob(home + "/unsaved/*/*-f")] == [set(b"oA")]
 END
