@@ -280,6 +280,7 @@ The manual lists those that are [still open](../../docs/known-issues.md).
 - [A stale view outlived a sleep](a-stale-view-outlived-a-sleep.md)
 - [A stand-in passed for a true name](a-stand-in-passed-for-a-true-name.md)
 - [`stat` missed another machine's `chmod` while a second program looked at the file](a-stat-missed-another-machines-chmod.md)
+- [A call for its status panicked a node that was replacing its ledger](a-status-call-panicked-a-node-that-was-replacing-its-ledger.md)
 - [Undraining a node that had just stopped gave it a vote](a-stopped-node-was-made-a-voter.md)
 - [A stopping leader gave up too soon](a-stopping-leader-gave-up-too-soon.md)
 - [A stopping node read its closed ledger](a-stopping-node-read-its-closed-ledger.md)

@@ -68,11 +68,12 @@ func (t *thread) witness() {
 
 // recordHostile tries each attack on long-running clients, on commands and on synced folders, until the time is up.
 func recordHostile(o options, dir string, length time.Duration) {
-	names := attacks
-	if o.profile.scenarios != nil {
-		names = o.profile.scenarios
-	}
 	rng := rand.New(rand.NewPCG(o.seed, 2))
+	names := o.profile.scenarios
+	if names == nil { // A run of two minutes has time for only a few.
+		names = slices.Clone(attacks)
+		rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	}
 	// The nodes of `dev up` would outlive this process, so a signal lets the trial end first.
 	interrupted, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
