@@ -32,7 +32,21 @@ Mistakes:
 - We let builds yield to tests. The race detector's build then took 386 s, and its long tests began only in the ninth minute. Both builds now come first.
 - A test of 119 s whose time was unknown started near the end, and the lone scenarios waited a minute for it alone. They now start beside such a tail.
 
-Not done: the stages `ceph` and `minio` run all tests of `blocks`, also those that need no store. The tests that wait longest in the slow tier, for 85 to 150 s, still do. They use no CPU, and start early.
+Not done: the tests that wait longest in the slow tier, for 85 to 150 s, still wait in real time. They use no CPU, and start early.
+
+## Ceph fell silent
+
+The stage `ceph` failed in three of eight runs. One of those was a test that needs no store, and the output of another was not kept. In the third, a node heard nothing from the store for five seconds, and rightly took it to be down.
+Three tests ran at once, each with hundreds of requests in flight, against a Ceph with one disk. We ran the conformance test with Ceph and the test on one shared core, and counted how often a request saw the store silent:
+
+| | for 1 s | for 4 s | the test's time on free cores |
+| --- | ---: | ---: | ---: |
+| as it was | 1,107 | 148 | 28 s |
+| without Ceph's debug log in memory | 689 | 32 | 17 s |
+| that, and one test at a time | 156 | 0 | not measured |
+
+On that core all three still missed other deadlines. Ceph's store in memory gained nothing more (19 s), so it keeps its real one.
+The two stages now run only the tests of `blocks` that use the store, one at a time. And the end of a run repeats why each job failed, since that may be all that is kept of its output.
 
 ## Compiling took longer than testing
 
@@ -64,7 +78,8 @@ For `format`, that was the whole ledger. This lists such packages:
 
 ## What stands in the way
 
-- **The fast tier has still not been seen to pass in ten minutes on two cores.** The figures above add up to about 1,500 CPU seconds on cores that were shared, and ten minutes hold 1,200.
+- **The fast tier has still not been seen to pass in ten minutes on two cores.** With an empty build cache, on two cores of a busy machine, it passed in 901 s and 1,481 CPU seconds, where ten minutes hold 1,200.
+  Compiling took 613 of those, linking 124 and vet 65, which leaves 680 for the tests.
   Its tests have no hot spot left: one takes over 7 s, and it has moved to the slow tier. In `client` a third of the CPU is system calls, mostly creating and syncing files. With `TMPDIR=/dev/shm`, half of its tests took 43 CPU seconds instead of 66.
   Putting only the clusters there lost ("Keep clusters in fake time in memory"): tests rename folders into them from their own, and a crash leaves the memory taken.
 - **CI has about 19,000 CPU seconds of work**, which is ten minutes of 32 cores that are never idle. The lone scenarios add two. The race detector takes a third.
