@@ -1,4 +1,4 @@
-package client
+package locks
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
 )
 
 // A lock that changes often, on a file that nobody else locks, takes a cover: all of the file, exclusively. Its ranges then
@@ -39,11 +40,9 @@ var (
 	coverMark    = format.Range{Start: math.MaxUint64 - 1, End: math.MaxUint64, Exclusive: true}
 )
 
-// NewKeptLock is [Client.NewLock] for an owner that may lock and unlock in quick succession. While nobody else locks the file, such calls
-// then need no server. In return, the first other owner to ask waits for a few round trips, or two seconds if this client has died.
-// A lock that is cut off within a second of such use can be lost to any other lock on its file.
-func (c *Client) NewKeptLock(path string, id uint64, kind LockKind) *Lock {
-	l := c.NewLock(path, id, kind)
+// NewKept is New for a lock that may take a cover.
+func NewKept(c Client, covers *Covers, path string, id format.Stamp, kind format.HoldKind) *Lock {
+	l := New(c, covers, path, id, kind)
 	l.mayCover = true
 	return l
 }
@@ -62,7 +61,7 @@ type lockUse struct {
 	cover       *lockHold // or nil
 }
 
-// A lockHold is a hold of the device's, which may serve several locks in turn. It is guarded by lockCovers.mu.
+// A lockHold is a hold of the device's, which may serve several locks in turn. It is guarded by Covers.mu.
 type lockHold struct {
 	*device.Hold
 	file   lockedFile
@@ -71,22 +70,22 @@ type lockHold struct {
 	idle   *time.Timer // ends it as a cover
 }
 
-// lockCovers decides which of a client's locks have a cover. The device calls in with its mutex held, so mu is never held to call the device.
-type lockCovers struct {
+// Covers decides which of a client's locks have a cover. The device calls in with its mutex held, so mu is never held to call the device.
+type Covers struct {
 	mu    sync.Mutex
 	files map[lockedFile]*lockUse
 	count int
 }
 
 // newHold returns one for a lock, which holds nothing yet.
-func (k *lockCovers) newHold(l *Lock, path format.Path) *lockHold {
+func (k *Covers) newHold(l *Lock, path format.Path) *lockHold {
 	h := &lockHold{file: lockedFile{l.id, l.kind}, owner: l}
-	h.Hold = l.client.device.NewLock(l.kind, path, l.id, func() { k.lose(h) })
+	h.Hold = l.client.Device().NewLock(l.kind, path, l.id, func() { k.lose(h) })
 	h.OnWanted(func() { k.end(h, true) })
 	return h
 }
 
-func (k *lockCovers) lose(h *lockHold) {
+func (k *Covers) lose(h *lockHold) {
 	k.mu.Lock()
 	h.isLost = true
 	k.forget(h)
@@ -98,13 +97,13 @@ func (k *lockCovers) lose(h *lockHold) {
 }
 
 // isCover reports whether h is one, and may stay so. The caller holds mu.
-func (k *lockCovers) isCover(h *lockHold) bool {
+func (k *Covers) isCover(h *lockHold) bool {
 	use := k.files[h.file]
 	return use != nil && use.cover == h
 }
 
 // forget has h no longer count as a cover, and reports whether it did. The caller holds mu.
-func (k *lockCovers) forget(h *lockHold) bool {
+func (k *Covers) forget(h *lockHold) bool {
 	if !k.isCover(h) {
 		return false
 	}
@@ -115,7 +114,7 @@ func (k *lockCovers) forget(h *lockHold) bool {
 }
 
 // noteTake counts a take, and reports whether it should ask for a cover.
-func (k *lockCovers) noteTake(file lockedFile, now time.Time) bool {
+func (k *Covers) noteTake(file lockedFile, now time.Time) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	use := k.files[file]
@@ -134,7 +133,7 @@ func (k *lockCovers) noteTake(file lockedFile, now time.Time) bool {
 	return use.takes >= coverAfter && use.cover == nil && k.count < maxCovers && !now.Before(use.pausedUntil)
 }
 
-func (k *lockCovers) forgetUncovered() {
+func (k *Covers) forgetUncovered() {
 	covered := map[lockedFile]*lockUse{}
 	for file, use := range k.files {
 		if use.cover != nil {
@@ -145,7 +144,7 @@ func (k *lockCovers) forgetUncovered() {
 }
 
 // begin comes before h asks to be a cover, and reports whether it still may.
-func (k *lockCovers) begin(h *lockHold) bool {
+func (k *Covers) begin(h *lockHold) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	use := k.files[h.file]
@@ -159,7 +158,7 @@ func (k *lockCovers) begin(h *lockHold) bool {
 }
 
 // pause keeps a file that others lock too from being covered for a while. The caller holds mu.
-func (k *lockCovers) pause(file lockedFile) {
+func (k *Covers) pause(file lockedFile) {
 	use, now := k.files[file], time.Now()
 	if use == nil {
 		return
@@ -172,7 +171,7 @@ func (k *lockCovers) pause(file lockedFile) {
 }
 
 // refuse comes when h was not made a cover after all.
-func (k *lockCovers) refuse(h *lockHold) {
+func (k *Covers) refuse(h *lockHold) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.forget(h)
@@ -180,7 +179,7 @@ func (k *lockCovers) refuse(h *lockHold) {
 }
 
 // end has a cover shrink to what its owner holds, in the background.
-func (k *lockCovers) end(h *lockHold, isWanted bool) {
+func (k *Covers) end(h *lockHold, isWanted bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if !k.forget(h) {
@@ -197,7 +196,7 @@ func (k *lockCovers) end(h *lockHold, isWanted bool) {
 }
 
 // use reports whether h is still a cover, and keeps it so for longer. With release it then belongs to nobody.
-func (k *lockCovers) use(h *lockHold, release bool) bool {
+func (k *Covers) use(h *lockHold, release bool) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if !k.isCover(h) {
@@ -211,7 +210,7 @@ func (k *lockCovers) use(h *lockHold, release bool) bool {
 }
 
 // adopt gives a lock its file's idle cover, if there is one that can be relied on.
-func (k *lockCovers) adopt(l *Lock) *lockHold {
+func (k *Covers) adopt(l *Lock) *lockHold {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	h := k.idleCover(lockedFile{l.id, l.kind})
@@ -222,7 +221,7 @@ func (k *lockCovers) adopt(l *Lock) *lockHold {
 }
 
 // idleCover returns a file's, if it can be relied on, or nil. The caller holds mu.
-func (k *lockCovers) idleCover(file lockedFile) *lockHold {
+func (k *Covers) idleCover(file lockedFile) *lockHold {
 	if use := k.files[file]; use != nil && use.cover != nil && use.cover.owner == nil && use.cover.Remaining() > 0 {
 		return use.cover
 	}
@@ -230,14 +229,14 @@ func (k *lockCovers) idleCover(file lockedFile) *lockHold {
 }
 
 // isIdle reports whether a cover shows that nobody holds any of a file's covered bytes.
-func (k *lockCovers) isIdle(file lockedFile) bool {
+func (k *Covers) isIdle(file lockedFile) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.idleCover(file) != nil
 }
 
 // releaseIdle gives up the covers that have no owner, and reports whether there were any.
-func (k *lockCovers) releaseIdle() bool {
+func (k *Covers) releaseIdle() bool {
 	var idle []*lockHold
 	k.mu.Lock()
 	for _, use := range k.files {
@@ -259,12 +258,11 @@ func fitsCover(ranges ...format.Range) bool {
 
 // setUnderCover is set for a lock that has a cover, or can have its file's idle one. It reports whether that has done the job.
 func (l *Lock) setUnderCover(ctx context.Context, old, want []format.Range) (done bool, err error) {
-	covers := &l.client.lockCovers
 	if !fitsCover(want...) {
 		return false, nil
 	}
 	if l.mayCover && l.holding() == nil {
-		l.setCover(covers.adopt(l))
+		l.setCover(l.covers.adopt(l))
 	}
 	h := l.cover()
 	if h == nil {
@@ -276,15 +274,15 @@ func (l *Lock) setUnderCover(ctx context.Context, old, want []format.Range) (don
 		}
 	}
 	if len(want) > 0 {
-		covers.use(h, false) // If it is no cover any more, uncover comes next, and the state still has all of it.
+		l.covers.use(h, false) // If it is no cover any more, uncover comes next, and the state still has all of it.
 		if !l.record(h, want) {
-			return true, ErrLockLost
+			return true, fault.ErrLockLost
 		}
 		return true, nil
 	}
 	l.record(nil, nil)
 	l.setCover(nil)
-	if covers.use(h, true) {
+	if l.covers.use(h, true) {
 		return true, nil
 	}
 	return true, h.Unlock()
@@ -293,38 +291,36 @@ func (l *Lock) setUnderCover(ctx context.Context, old, want []format.Range) (don
 // tryCover asks for a cover in place of some ranges, if that is due and nobody else has a lock on the file.
 // One whose holder is silent must not be broken for the sake of bytes that nobody wants.
 func (l *Lock) tryCover(ctx context.Context, h *lockHold, want []format.Range) (done bool, err error) {
-	covers := &l.client.lockCovers
-	if !l.mayCover || !fitsCover(want...) || !covers.noteTake(h.file, time.Now()) {
+	if !l.mayCover || !fitsCover(want...) || !l.covers.noteTake(h.file, time.Now()) {
 		return false, nil
 	}
-	reading, err := l.readHolders(ctx)
+	reading, err := l.client.ReadLocks(ctx, l.where(), l.id, l.kind)
 	if err != nil {
 		return false, nil // If the failure lasts, the take reports it.
 	}
 	isOthers := func(other state.FoundLock) bool { return !h.HasID(other.HoldID) }
-	if slices.ContainsFunc(reading.Found[0].Locks, isOthers) || !covers.begin(h) {
-		covers.refuse(h)
+	if slices.ContainsFunc(reading.Found[0].Locks, isOthers) || !l.covers.begin(h) {
+		l.covers.refuse(h)
 		return false, nil
 	}
 	status, err := h.Acquire([]format.Range{coveredBytes, coverMark})
 	if status != format.OK {
-		covers.refuse(h)
+		l.covers.refuse(h)
 		return false, nil
 	}
 	l.setCover(h)
 	if !l.record(h, want) {
-		return true, cmp.Or(err, ErrLockLost)
+		return true, cmp.Or(err, fault.ErrLockLost)
 	}
 	return true, err
 }
 
 // dropCover comes when the state holds no more than l does.
 func (l *Lock) dropCover(h *lockHold) {
-	covers := &l.client.lockCovers
 	l.setCover(nil)
-	covers.mu.Lock()
-	defer covers.mu.Unlock()
-	covers.forget(h)
+	l.covers.mu.Lock()
+	defer l.covers.mu.Unlock()
+	l.covers.forget(h)
 }
 
 // uncover has the state hold no more than l does, if h is still its cover.
@@ -333,7 +329,7 @@ func (l *Lock) uncover(h *lockHold) {
 		var err error
 		if l.cover() == h && l.holding() == h {
 			l.dropCover(h)
-			_, err = h.Acquire(l.held())
+			_, err = h.Acquire(l.Ranges())
 		}
 		report(err)
 	})
@@ -356,7 +352,7 @@ func (l *Lock) isCovered(r format.Range) bool {
 	if !fitsCover(r) {
 		return false
 	}
-	return l.cover() != nil && l.Held() || l.client.lockCovers.isIdle(lockedFile{l.id, l.kind})
+	return l.cover() != nil && l.Held() || l.covers.isIdle(lockedFile{l.id, l.kind})
 }
 
 // isMarked reports whether a lock is a cover, or is only asking for the end of one.
@@ -366,9 +362,8 @@ func isMarked(ranges []format.Range) bool {
 
 // askForCover returns once the cover on l's file has ended, or has been waited for in vain.
 func (l *Lock) askForCover(ctx context.Context) error {
-	asker := l.client.NewLock(l.where(), uint64(l.id), RangeLock)
-	asker.kind = l.kind
-	mark := Range{Start: coverMark.Start, End: coverMark.End}
+	asker := New(l.client, l.covers, l.where(), l.id, l.kind)
+	mark := format.Range{Start: coverMark.Start, End: coverMark.End}
 	if err := asker.TryLock(ctx, mark); err != nil {
 		return err
 	}
