@@ -101,7 +101,7 @@ func (f *File) demandIfIn(ctx context.Context, h format.Hash, size uint64) ([]by
 	if isKept, err := f.isIn(ctx, size); !isKept {
 		return nil, err
 	}
-	block, denial := f.client.bulk.Get(ctx, h)
+	block, denial := f.client.getBlock(ctx, h, 0, nil)
 	if !errors.Is(denial, blockrpc.ErrMissing) {
 		return block, denial
 	}

@@ -53,7 +53,7 @@ func (f *File) rewrite(ctx context.Context, path string, e Edit, s slicing) (*Co
 		return base, nil
 	}
 	alive := c.keepAlive(ctx)
-	defer alive.stop()
+	defer alive.Stop()
 	unsent := new(unsentBlocks)
 	var made atomic.Int64
 	put := func(ctx context.Context, h format.Hash, block []byte, loan *bufpool.Buffers) error {
@@ -71,7 +71,7 @@ func (f *File) rewrite(ctx context.Context, path string, e Edit, s slicing) (*Co
 		c.cache.Remember(h, block) // The next edit is likely to need it.
 		return nil
 	}
-	ref, block, err := c.writer.Noting(alive.add).Through(put).Rewrite(ctx, base, content.NewReader(f.info.ref, f.source(keepBlocks)), e)
+	ref, block, err := c.writer.Noting(alive.Add).Through(put).Rewrite(ctx, base, content.NewReader(f.info.ref, f.source(keepBlocks)), e)
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}

@@ -151,7 +151,7 @@ func (f *File) fetchExcerpt(ctx context.Context, h format.Hash, run format.Segme
 	c, size := f.client, int(run.Count)*format.SegmentSize
 	if !c.isPurged(h) {
 		c.down.Wait(ctx, size)
-		if excerpt, err = c.bulk.GetExcerpt(ctx, h, run); !errors.Is(err, blockrpc.ErrMissing) {
+		if excerpt, err = c.getExcerpt(ctx, h, run); !errors.Is(err, blockrpc.ErrMissing) {
 			return excerpt, err
 		}
 	}
@@ -168,7 +168,7 @@ func (f *File) fetch(ctx context.Context, h format.Hash, size int, loan *bufpool
 		}
 		asked := c.nodes()
 		c.down.Wait(ctx, size)
-		block, denial := c.bulk.GetSized(ctx, h, size, loan)
+		block, denial := c.getBlock(ctx, h, size, loan)
 		if !errors.Is(denial, blockrpc.ErrMissing) {
 			return block, denial
 		}

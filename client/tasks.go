@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/plain"
+	"forkguard.dev/forkguard/internal/device/stock"
 	"forkguard.dev/forkguard/internal/device/tagwalk"
 	"forkguard.dev/forkguard/internal/task"
 )
@@ -44,7 +45,7 @@ func taskPlace(at place, err error) (task.Place, error) {
 }
 
 func (t taskClient) EachBlock(ctx context.Context, root format.Hash, levels uint8, visit func(format.Hash)) error {
-	return t.c.eachBlock(ctx, root, levels, visit)
+	return stock.EachBlock(ctx, stockClient{t.c}, root, levels, visit)
 }
 
 func (t taskClient) Apply(ctx context.Context, changes ...plain.Change) (format.Stamp, error) {

@@ -55,17 +55,19 @@ func (d *download) outcome(err error) error {
 // bad copies, with ErrMissing if every node denies having one, with ErrBackend,
 // and otherwise tries until ctx ends.
 func (c *Client) Get(ctx context.Context, h format.Hash) ([]byte, error) {
-	return c.GetSized(ctx, h, 0, nil)
+	got, err := c.GetSized(ctx, h, 0, nil)
+	block, _ := got.Block(h)
+	return block, err
 }
 
 // GetSized is Get for a block of about some size, so that a large one is given the time that it takes.
 // The block may be in loan's memory, unless that is nil.
-func (c *Client) GetSized(ctx context.Context, h format.Hash, size int, loan *bufpool.Buffers) ([]byte, error) {
+func (c *Client) GetSized(ctx context.Context, h format.Hash, size int, loan *bufpool.Buffers) (format.Checked, error) {
 	d := &download{client: c, hash: h, isLarge: size > largeTransfer, loan: loan}
 	if 0 < size && size <= largestShared {
 		defer c.sharing.underWay.Add(-1)
 		if c.sharing.underWay.Add(1) > crowd {
-			if block := d.share(ctx, size); block != nil {
+			if block, ok := d.share(ctx, size); ok {
 				return block, nil
 			}
 		}
@@ -77,10 +79,10 @@ func (c *Client) GetSized(ctx context.Context, h format.Hash, size int, loan *bu
 	return block, d.outcome(err)
 }
 
-func (d *download) whole(ctx context.Context, kind wire.Kind) ([]byte, error) {
+func (d *download) whole(ctx context.Context, kind wire.Kind) (format.Checked, error) {
 	c := d.client
 	type received struct {
-		block []byte
+		block format.Checked
 		loan  *bufpool.Buffers // Each call has its own, since one that has lost may still be under way.
 	}
 	call := newFetch[received](d)
@@ -95,13 +97,14 @@ func (d *download) whole(ctx context.Context, kind wire.Kind) ([]byte, error) {
 			result = &lent
 		}
 		err := c.pool.Call(context.Background(), n, kind, 0, &d.hash, result)
-		if err == nil {
-			err = d.judge(n, len(b.Data) == 0, format.BlockHash(b.Data) == d.hash)
-		}
 		if err != nil {
 			return received{}, err
 		}
-		return received{b.Data, lent.Loan}, nil
+		block, isRight := format.CheckBlock(d.hash, b.Data)
+		if err := d.judge(n, len(b.Data) == 0, isRight); err != nil {
+			return received{}, err
+		}
+		return received{block, lent.Loan}, nil
 	}
 	got, err := call.run(ctx)
 	d.loan.Take(got.loan)
@@ -110,22 +113,20 @@ func (d *download) whole(ctx context.Context, kind wire.Kind) ([]byte, error) {
 
 // GetExcerpt is Get for a run of the block's segments. It may return the whole block instead, as
 // an excerpt with no table, and does so if the block has no such run.
-func (c *Client) GetExcerpt(ctx context.Context, h format.Hash, run format.SegmentRun) (format.Excerpt, error) {
+func (c *Client) GetExcerpt(ctx context.Context, h format.Hash, run format.SegmentRun) (format.Checked, error) {
 	d := &download{client: c, hash: h, isLarge: int(run.Count)*format.SegmentSize > largeTransfer}
-	call := newFetch[format.Excerpt](d)
-	call.ask = func(n *format.Node) (e format.Excerpt, err error) {
-		if err = c.pool.Call(context.Background(), n, KindFetchExcerpt, 0, &ExcerptRequest{h, run}, &e); err == nil {
-			isWhole := len(e.Table) == 0
-			err = d.judge(n, isWhole && len(e.Data) == 0, isWhole && format.BlockHash(e.Data) == h || e.Proves(h, run))
+	call := newFetch[format.Checked](d)
+	call.ask = func(n *format.Node) (format.Checked, error) {
+		var e format.Excerpt
+		if err := c.pool.Call(context.Background(), n, KindFetchExcerpt, 0, &ExcerptRequest{h, run}, &e); err != nil {
+			return format.Checked{}, err
 		}
-		if err != nil {
-			return format.Excerpt{}, err
-		}
-		return e, nil
+		excerpt, isRight := format.CheckExcerpt(h, run, e)
+		return excerpt, d.judge(n, len(e.Table)+len(e.Data) == 0, isRight)
 	}
 	excerpt, err := call.run(ctx)
 	if err == ErrMissing {
-		excerpt.Data, err = d.whole(ctx, KindFetchCaughtUp)
+		excerpt, err = d.whole(ctx, KindFetchCaughtUp)
 	}
 	return excerpt, d.outcome(err)
 }

@@ -52,7 +52,8 @@ func TestAWrongSegmentIsNeverReturned(t *testing.T) {
 				})
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
-				got, err := c.GetExcerpt(ctx, name, run)
+				checked, err := c.GetExcerpt(ctx, name, run)
+				got, _ := checked.Excerpt(name, run)
 				if !errors.Is(err, test.want) || bytes.Equal(got.Data, test.answer.Data) != (err == nil) && len(got.Data) > 0 {
 					t.Errorf("%d bytes, %v", len(got.Data), err)
 				}

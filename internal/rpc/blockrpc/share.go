@@ -1,6 +1,7 @@
 package blockrpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -46,27 +47,25 @@ type sharedCall struct {
 	from *format.Node
 }
 
-// share returns the block if a call for several has brought it, and otherwise nil. Nothing follows from that: it is then fetched alone.
-func (d *download) share(ctx context.Context, size int) []byte {
+// share returns the block if a call for several has brought it, and otherwise false. Nothing follows from that: it is then fetched alone.
+func (d *download) share(ctx context.Context, size int) (block format.Checked, ok bool) {
 	nodes := d.client.order(d.hash)
 	if len(nodes) == 0 {
-		return nil
+		return block, false
 	}
 	call, place := d.client.join(nodes[0].ID, d.hash, size)
 	defer d.client.leave(call)
 	select {
 	case <-call.done:
 	case <-ctx.Done():
-		return nil
+		return block, false
 	}
 	if place >= len(call.sent) {
-		return nil
+		return block, false
 	}
-	block := call.sent[place].Data
-	if d.judge(call.from, len(block) == 0, format.BlockHash(block) == d.hash) != nil {
-		return nil
-	}
-	return append([]byte(nil), block...) // or to cache it would keep all the others
+	data := bytes.Clone(call.sent[place].Data) // or to cache it would keep all the others
+	block, ok = format.CheckBlock(d.hash, data)
+	return block, d.judge(call.from, len(data) == 0, ok) == nil
 }
 
 func (c *Client) join(node format.NodeID, h format.Hash, size int) (call *sharedCall, place int) {

@@ -64,7 +64,8 @@ func TestACrowdOfSmallBlocksSharesCallsWhateverANodeMakesOfThem(t *testing.T) {
 			var all sync.WaitGroup
 			for h, want := range stored {
 				all.Go(func() {
-					if got, err := c.GetSized(ctx, h, len(want), nil); !bytes.Equal(got, want) {
+					checked, err := c.GetSized(ctx, h, len(want), nil)
+					if got, _ := checked.Block(h); !bytes.Equal(got, want) {
 						t.Errorf("%s: got %q for %q: %v", title, got, want, err)
 					}
 				})

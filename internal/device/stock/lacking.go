@@ -1,4 +1,4 @@
-package client
+package stock
 
 import (
 	"context"
@@ -20,31 +20,37 @@ const (
 	maxReread = callsAtOnce * blockrpc.MaxChecked
 )
 
-// Lacking is [File.Stored] for many files at once: it says for each whether the servers lack any of it.
-// Servers that keep a single copy of each block also read it, to see that it is intact. Of the
-// files that are one block, they do so only for 512, picked at random.
-func (c *Client) Lacking(ctx context.Context, files []*Info) ([]bool, error) {
+// A File is the tree of blocks that holds one version.
+type File struct {
+	Root   format.Hash
+	Levels uint8
+	Size   uint64
+	Index  func(context.Context, format.Hash) ([]byte, error) // fetches a block that lists others
+}
+
+// Lacking is client.Client.Lacking.
+func Lacking(ctx context.Context, c Client, files []File) ([]bool, error) {
 	isLacking := make([]bool, len(files))
 	blocks := make([][]format.Hash, len(files))
 	var single, reread []format.Hash
-	for i, info := range files {
-		switch ref := &info.ref; ref.Levels {
+	for i, f := range files {
+		switch f.Levels {
 		case 0:
 		case 1:
-			blocks[i] = []format.Hash{ref.Root}
-			single = append(single, ref.Root)
+			blocks[i] = []format.Hash{f.Root}
+			single = append(single, f.Root)
 		default:
 			var isWhole bool
-			blocks[i], isWhole = c.OpenInfo(*info).appendBlocks(ctx, nil, ref.Root, ref.Levels)
+			blocks[i], isWhole = f.appendBlocks(ctx, nil, f.Root, f.Levels)
 			isLacking[i] = !isWhole
 			reread = append(reread, blocks[i]...)
 		}
 	}
 	rand.Shuffle(len(single), func(i, j int) { single[i], single[j] = single[j], single[i] })
 	picked := min(len(single), maxReread)
-	lacking, err := c.lackingBlocks(ctx, append(reread, single[:picked]...), single[picked:])
+	lacking, err := lackingBlocks(ctx, c, append(reread, single[:picked]...), single[picked:])
 	if err != nil {
-		return nil, fail("check", "", err)
+		return nil, err
 	}
 	for i := range files {
 		isLacking[i] = isLacking[i] || slices.ContainsFunc(blocks[i], func(h format.Hash) bool { return lacking[h] })
@@ -52,7 +58,7 @@ func (c *Client) Lacking(ctx context.Context, files []*Info) ([]bool, error) {
 	return isLacking, nil
 }
 
-func (c *Client) lackingBlocks(ctx context.Context, reread, lookedUp []format.Hash) (map[format.Hash]bool, error) {
+func lackingBlocks(ctx context.Context, c Client, reread, lookedUp []format.Hash) (map[format.Hash]bool, error) {
 	var mu sync.Mutex
 	lacking := map[format.Hash]bool{}
 	calls, ctx := errgroup.WithContext(ctx)
@@ -64,7 +70,7 @@ func (c *Client) lackingBlocks(ctx context.Context, reread, lookedUp []format.Ha
 				if err != nil {
 					return err
 				}
-				c.activity.NoteVerified()
+				c.NoteVerified()
 				mu.Lock()
 				defer mu.Unlock()
 				for _, h := range missing {
@@ -74,8 +80,8 @@ func (c *Client) lackingBlocks(ctx context.Context, reread, lookedUp []format.Ha
 			})
 		}
 	}
-	askAll(c.bulk.Missing, lookedUp, blockrpc.MaxBatch)
-	askAll(c.bulk.Unsound, reread, blockrpc.MaxChecked)
+	askAll(c.Nodes().Missing, lookedUp, blockrpc.MaxBatch)
+	askAll(c.Nodes().Unsound, reread, blockrpc.MaxChecked)
 	err := calls.Wait()
 	return lacking, err
 }
@@ -86,14 +92,14 @@ func (f *File) appendBlocks(ctx context.Context, blocks []format.Hash, h format.
 	if level == 1 {
 		return blocks, true
 	}
-	block, err := f.source(keepMemos).Block(ctx, h, 0, nil)
+	block, err := f.Index(ctx, h)
 	var index format.Index
 	if err != nil || codec.Decode(block, &index) != nil {
 		return blocks, false
 	}
 	for _, child := range slices.Compact(index.Children) {
 		// Its writer can make a few indexes stand for more blocks than the file has bytes.
-		if uint64(len(blocks)) > f.info.ref.Size {
+		if uint64(len(blocks)) > f.Size {
 			return blocks, false
 		}
 		if blocks, isWhole = f.appendBlocks(ctx, blocks, child, level-1); !isWhole {
@@ -101,4 +107,29 @@ func (f *File) appendBlocks(ctx context.Context, blocks []format.Hash, h format.
 		}
 	}
 	return blocks, true
+}
+
+// Stored reports whether the nodes say that they hold every block of a file intact. It has at least one.
+func Stored(ctx context.Context, c Client, f File) (bool, error) {
+	return f.stored(ctx, c, []format.Hash{f.Root}, f.Levels)
+}
+
+// stored looks at blocks of one level, and at all below them.
+func (f *File) stored(ctx context.Context, c Client, blocks []format.Hash, level uint8) (bool, error) {
+	unsound, err := c.Nodes().Unsound(ctx, blocks)
+	if err != nil || len(unsound) > 0 {
+		return false, err
+	}
+	for i := 0; i < len(blocks) && level > 1; i++ {
+		block, err := f.Index(ctx, blocks[i])
+		var index format.Index
+		if err != nil || codec.Decode(block, &index) != nil {
+			return false, ctx.Err()
+		}
+		stored, err := f.stored(ctx, c, slices.Compact(index.Children), level-1)
+		if !stored {
+			return false, err
+		}
+	}
+	return true, nil
 }

@@ -1,4 +1,4 @@
-package client
+package stock
 
 import (
 	"context"
@@ -18,12 +18,12 @@ const (
 	keepAliveTick = 100 * time.Millisecond
 )
 
-// A keepAlive keeps the blocks of an open upload from being freed as garbage, however
+// A KeepAlive keeps the blocks of an open upload from being freed as garbage, however
 // long it takes. It asks the servers for them again and again, which counts as a use.
-type keepAlive struct {
-	client *Client
+type KeepAlive struct {
+	client Client
 	ctx    context.Context
-	stop   context.CancelFunc
+	Stop   context.CancelFunc
 
 	mu     sync.Mutex
 	blocks []format.Hash
@@ -31,15 +31,15 @@ type keepAlive struct {
 	known  map[format.Hash]struct{}
 }
 
-// keepAlive lasts until its stop is called.
-func (c *Client) keepAlive(ctx context.Context) *keepAlive {
-	k := &keepAlive{client: c}
-	k.ctx, k.stop = context.WithCancel(ctx)
+// NewKeepAlive returns one that lasts until its Stop is called.
+func NewKeepAlive(ctx context.Context, c Client) *KeepAlive {
+	k := &KeepAlive{client: c}
+	k.ctx, k.Stop = context.WithCancel(ctx)
 	return k
 }
 
-// add takes a block, and all below it if it has more than one level.
-func (k *keepAlive) add(h format.Hash, levels uint8) {
+// Add takes a block, and all below it if it has more than one level.
+func (k *KeepAlive) Add(h format.Hash, levels uint8) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.known == nil {
@@ -56,7 +56,7 @@ func (k *keepAlive) add(h format.Hash, levels uint8) {
 	}
 }
 
-func (k *keepAlive) run() {
+func (k *KeepAlive) run() {
 	ticker := time.NewTicker(keepAliveTick)
 	defer ticker.Stop()
 	for used := time.Now(); ; {
@@ -65,7 +65,7 @@ func (k *keepAlive) run() {
 		case <-k.ctx.Done():
 			return
 		}
-		policy := k.client.device.KnownPolicy()
+		policy := k.client.KnownPolicy()
 		if policy == nil || time.Since(used) < policy.CollectionPeriod()/usesPerRound {
 			continue
 		}
@@ -77,14 +77,14 @@ func (k *keepAlive) run() {
 }
 
 // use need not look at the answers. If a block is gone all the same, the update is reported as not saved.
-func (k *keepAlive) use() error {
+func (k *KeepAlive) use() error {
 	listing := k.listKept()
 	k.mu.Lock()
 	blocks := k.blocks
 	k.mu.Unlock()
 	// A batch is small enough for a node to finish even with a slow object store.
 	for batch := range slices.Chunk(blocks, 256) {
-		if _, err := k.client.bulk.Missing(k.ctx, batch); err != nil {
+		if _, err := k.client.Nodes().Missing(k.ctx, batch); err != nil {
 			return err
 		}
 	}
@@ -92,12 +92,12 @@ func (k *keepAlive) use() error {
 }
 
 // listKept is put off until it is needed, since most edits are over long before.
-func (k *keepAlive) listKept() error {
+func (k *KeepAlive) listKept() error {
 	k.mu.Lock()
 	kept := k.kept
 	k.mu.Unlock()
 	for _, index := range kept {
-		err := k.client.eachBlock(k.ctx, index.root, index.levels, func(h format.Hash) { k.add(h, 1) })
+		err := EachBlock(k.ctx, k.client, index.root, index.levels, func(h format.Hash) { k.Add(h, 1) })
 		if err != nil && !errors.Is(err, blockrpc.ErrMissing) {
 			return err
 		}
