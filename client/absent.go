@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -161,7 +162,7 @@ func (f *File) isAt(ctx context.Context, size uint64, path format.Path) (bool, e
 }
 
 func unlessUnknowable(err error) error {
-	if isUnknowable(err) || errors.Is(err, device.ErrOutsideToken) {
+	if fault.IsUnknowable(err) || errors.Is(err, device.ErrOutsideToken) {
 		return nil
 	}
 	return err

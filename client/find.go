@@ -182,3 +182,37 @@ func (c *Client) nameOf(ctx context.Context, p *state.Policy, tags format.Path, 
 	}
 	return name, nil
 }
+
+// lastChangeOfTags finds the last amendment up to p that began, retagged or ended a zone on the way to an
+// entry of some depth, of which tags is the start. It returns that amendment's epoch and the
+// policy before it, or 0 and nil if there is none.
+func (c *Client) lastChangeOfTags(ctx context.Context, p *state.Policy, tags format.Path, depth int) (epoch uint64, before *state.Policy, err error) {
+	isOnTheWay := func(r format.Rule) bool {
+		return r.ID > 0 && r.Readers != nil && len(r.Path) < depth && tags.Within(r.Path)
+	}
+	if !slices.ContainsFunc(p.Rules, isOnTheWay) {
+		return 0, nil, nil
+	}
+	amendments, err := c.device.LocalAmendments(ctx, p)
+	if err != nil {
+		return 0, nil, err
+	}
+	last := 0
+	seen := map[format.RuleID]bool{}
+	for i, a := range amendments {
+		for _, r := range a.Rules {
+			if isOnTheWay(r) && (r.Removed || !seen[r.ID]) {
+				last = i
+			}
+			seen[r.ID] = true
+		}
+		if slices.ContainsFunc(a.Retags, func(r format.Retag) bool { return isOnTheWay(p.Rules[p.Keys[r.Key].Zone]) }) {
+			last = i
+		}
+	}
+	if last == 0 {
+		return 0, nil, nil
+	}
+	before, err = p.Earlier(amendments[last].Prev, amendments)
+	return amendments[last].Position.Epoch, before, err
+}

@@ -116,6 +116,13 @@ func zoneAt(p *state.Policy, path format.Path) uint32 {
 	return uint32(p.Zone(path[:len(path)-1]).ID)
 }
 
+// placeAt sets what follows from an entry's path.
+func (i *Info) placeAt(p *state.Policy, path format.Path) {
+	i.Chain = chainAt(p, path)
+	i.setZone(p, path[:max(len(path)-1, 0)])
+	i.origin = originAt(path)
+}
+
 // setZone sets the Zone of an entry in a directory.
 func (i *Info) setZone(p *state.Policy, dir format.Path) {
 	zone := p.Zone(dir)

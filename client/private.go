@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/task/history"
 )
 
 // A HiddenPast says who can still decrypt what a private directory held before it was private. Besides Readers, those
@@ -51,7 +52,7 @@ func (c *Client) HidePast(ctx context.Context, dir string) (*HiddenPast, error) 
 	if err := c.finishBreaks(ctx); err != nil {
 		return nil, fail(op, dir, err)
 	}
-	var zones outerZones
+	var zones history.OuterZones
 	err := c.editAsAdmin(ctx, op, dir, func(d *draft) error {
 		at, err := c.keys.locate(ctx, d.before, dir)
 		if err != nil {
@@ -60,7 +61,7 @@ func (c *Client) HidePast(ctx context.Context, dir string) (*HiddenPast, error) 
 		if rule := d.ruleAt(at.tags); rule == nil || rule.Readers == nil || rule.ID == 0 {
 			return because(ErrInvalid, "it has no readers of its own: giving it some hides its past too")
 		}
-		if zones, err = c.outerZonesOf(ctx, d.before, dir, at.tags); err != nil {
+		if zones, err = history.OuterZonesOf(ctx, taskClient{c}, d.before, dir, at.tags); err != nil {
 			return err
 		}
 		return d.breakZones(zones)
@@ -72,23 +73,23 @@ func (c *Client) HidePast(ctx context.Context, dir string) (*HiddenPast, error) 
 }
 
 // breakZones gives those that are open a break.
-func (d *draft) breakZones(zones outerZones) error {
+func (d *draft) breakZones(zones history.OuterZones) error {
 	for _, zone := range zones {
 		switch {
-		case !zone.isOpen:
+		case !zone.IsOpen:
 			continue
 		case d.Charter == nil:
 			return errNoRootKeys
 		case slices.ContainsFunc(d.before.Rules, func(r format.Rule) bool { return r.IsUnfinished() }):
 			return errUnfinished
 		}
-		d.breaking = append(d.breaking, zone.id)
+		d.breaking = append(d.breaking, zone.ID)
 	}
 	return nil
 }
 
 // finishHiding follows the amendment that began to hide a directory's past in some zones. If there are none, an interrupted call may have.
-func (c *Client) finishHiding(ctx context.Context, dir string, zones outerZones) (*HiddenPast, error) {
+func (c *Client) finishHiding(ctx context.Context, dir string, zones history.OuterZones) (*HiddenPast, error) {
 	p := c.device.KnownPolicy()
 	at, err := c.keys.locate(ctx, p, dir)
 	if err != nil || len(at.tags) == 0 || len(p.Zone(at.tags).Path) < len(at.tags) {
@@ -96,7 +97,7 @@ func (c *Client) finishHiding(ctx context.Context, dir string, zones outerZones)
 	}
 	isUnfinished := slices.ContainsFunc(p.Rules, func(r format.Rule) bool { return r.IsUnfinished() && at.tags.Within(r.Path) })
 	if len(zones) == 0 && isUnfinished {
-		zones, err = c.outerZonesOf(ctx, p, dir, at.tags)
+		zones, err = history.OuterZonesOf(ctx, taskClient{c}, p, dir, at.tags)
 	}
 	if err == nil && isUnfinished {
 		err = c.finishBreaks(ctx)
@@ -110,11 +111,11 @@ func (c *Client) finishHiding(ctx context.Context, dir string, zones outerZones)
 	return hiddenPast(c.device.KnownPolicy(), dir, at.tags, zones), c.hideNewNames(ctx, "set rule", dir, p.Zone(at.tags).ID)
 }
 
-func hiddenPast(p *state.Policy, dir string, tags format.Path, zones outerZones) *HiddenPast {
+func hiddenPast(p *state.Policy, dir string, tags format.Path, zones history.OuterZones) *HiddenPast {
 	names, _ := split(dir) // it has been located
 	own, hidden := p.Zone(tags), new(HiddenPast)
 	for _, zone := range zones {
-		outer := &p.Rules[zone.id]
+		outer := &p.Rules[zone.ID]
 		hidden.Zones = append(hidden.Zones, "/"+strings.Join(names[:len(outer.Path)], "/"))
 		for i := range p.Devices {
 			if d := &p.Devices[i]; mayRead(p, outer, d) && !mayRead(p, own, d) {
@@ -131,7 +132,7 @@ func hiddenPast(p *state.Policy, dir string, tags format.Path, zones outerZones)
 type privateStep struct {
 	client *Client
 	dir    string
-	zones  outerZones
+	zones  history.OuterZones
 	next   nextStep
 }
 
@@ -196,11 +197,11 @@ func (s *privateStep) putAndHide(ctx context.Context, d *draft, next format.Rule
 
 // hide has the zones get a break that need one. A directory inherits its tags by that of the zone above, which so needs one in any case.
 func (s *privateStep) hide(ctx context.Context, d *draft, dir format.Path, inherits bool) (err error) {
-	if s.zones, err = s.client.outerZonesOf(ctx, d.before, s.dir, dir); err != nil {
+	if s.zones, err = history.OuterZonesOf(ctx, taskClient{s.client}, d.before, s.dir, dir); err != nil {
 		return err
 	}
 	if above := d.before.Zone(dir).ID; inherits {
-		s.zones = append(slices.DeleteFunc(s.zones, func(z outerZone) bool { return z.id == above }), outerZone{above, true})
+		s.zones = append(slices.DeleteFunc(s.zones, func(z history.OuterZone) bool { return z.ID == above }), history.OuterZone{ID: above, IsOpen: true})
 	}
 	err = d.breakZones(s.zones)
 	if err == errUnfinished {
@@ -233,7 +234,7 @@ func (v *View) checkLinksInside(ctx context.Context, dir format.Path) error {
 		return nil
 	}
 	first := files[slices.Min(slices.Collect(maps.Keys(files)))]
-	name, err := v.client.spellAt(ctx, v.client.device.KnownPolicy(), first.path, v.epoch)
+	name, err := history.Spell(ctx, taskClient{v.client}, v.client.device.KnownPolicy(), first.path, v.epoch)
 	if err != nil {
 		return err
 	}

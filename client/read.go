@@ -78,9 +78,7 @@ func (a *answer) refusal() error { return refusals[a.Status] }
 
 func (a *answer) entry() Info {
 	info := a.info(a.name, &a.Entry, a.Tree)
-	info.Chain = chainAt(a.policy, a.tags)
-	info.setZone(a.policy, a.tags[:max(len(a.tags)-1, 0)])
-	info.origin = originAt(a.tags)
+	info.placeAt(a.policy, a.tags)
 	return info
 }
 

@@ -1,15 +1,13 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"path"
 	"slices"
 	"strings"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/task/history"
 )
 
 // Everyone stands for all users in a Rule.
@@ -305,31 +303,5 @@ func (c *Client) HasRuleInside(ctx context.Context, dir string) (bool, error) {
 
 // spell turns tags back into names, by reading each entry on the way.
 func (c *Client) spell(ctx context.Context, p *state.Policy, tags format.Path) (string, error) {
-	return c.spellAt(ctx, p, tags, 0)
-}
-
-// spellAt is spell by the names in an epoch, or in the present if that is 0.
-func (c *Client) spellAt(ctx context.Context, p *state.Policy, tags format.Path, epoch uint64) (string, error) {
-	spelt := "/"
-	for i, tag := range tags {
-		name := cmp.Or(c.keys.token.knownName(tags[:i+1]), "?")
-		if !c.keys.token.reaches(tags[:i+1]) {
-			spelt = path.Join(spelt, name)
-			continue
-		}
-		zone, err := c.keys.zone(ctx, p, p.Zone(tags[:i]))
-		if err == nil {
-			reading, err := c.device.Read(ctx, device.ReadRequest{At: epoch, Queries: []format.Query{{Kind: format.Stat, Path: tags[:i+1]}}})
-			if err != nil {
-				return "", err
-			}
-			if opened, err := zone.DecryptName(reading.Found[0].Entry.Name, tag); err == nil {
-				name = opened
-			}
-		} else if !isNoReader(err) {
-			return "", err
-		}
-		spelt = path.Join(spelt, name)
-	}
-	return spelt, nil
+	return history.Spell(ctx, taskClient{c}, p, tags, 0)
 }

@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/device/stock"
 	"forkguard.dev/forkguard/internal/device/tagwalk"
 	"forkguard.dev/forkguard/internal/task"
+	"forkguard.dev/forkguard/internal/task/history"
 )
 
 // A taskClient is a Client as the packages of internal/task see it.
@@ -44,8 +45,13 @@ func taskPlace(at place, err error) (task.Place, error) {
 	return task.Place{Tags: at.tags, ZoneDepth: at.depth, Private: at.private}, err
 }
 
+func (t taskClient) Names(ctx context.Context, p *state.Policy, dir format.Path) (task.Names, error) {
+	zone, err := t.c.keys.zone(ctx, p, p.Zone(dir))
+	return func(sealed []byte, tag format.Tag) (string, error) { return zone.DecryptName(sealed, tag) }, err
+}
+
 func (t taskClient) EachBlock(ctx context.Context, root format.Hash, levels uint8, visit func(format.Hash)) error {
-	return stock.EachBlock(ctx, stockClient{t.c}, root, levels, visit)
+	return stock.EachBlock(ctx, stockClient(t), root, levels, visit)
 }
 
 func (t taskClient) Apply(ctx context.Context, changes ...plain.Change) (format.Stamp, error) {
@@ -90,8 +96,7 @@ func (t taskView) List(ctx context.Context, name string) iter.Seq2[plain.Entry, 
 }
 
 func (t taskView) Diff(ctx context.Context, to task.View, name string, all bool, visit func(task.Difference) error) error {
-	skip := func(before, after *Info) bool { return !all && alike(before, after) }
-	return t.v.diff(ctx, to.(taskView).v, name, skip, func(d Difference) error {
+	return t.v.diff(ctx, to.(taskView).v, name, history.DiffOptions{All: all}, func(d Difference) error {
 		return visit(task.Difference{Path: d.Path, Tag: d.tag, Before: plainOrNil(d.Before), After: plainOrNil(d.After), Unreadable: d.why})
 	})
 }
@@ -109,6 +114,10 @@ func (t taskView) QuotaCounters(ctx context.Context, dir format.Path, ids []form
 }
 
 func (t taskView) Find(ctx context.Context, name string, showsUnprotected bool) (task.Found, error) {
-	a, err := t.v.query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{ShowsUnprotected: showsUnprotected})
-	return task.Found{Answer: a.Answer, Tags: a.tags, Policy: a.policy}, err
+	return t.v.find(ctx, name, device.ReadRequest{ShowsUnprotected: showsUnprotected})
+}
+
+func (v *View) find(ctx context.Context, name string, r device.ReadRequest) (task.Found, error) {
+	a, err := v.query(ctx, name, format.Query{Kind: format.Stat}, r)
+	return task.Found{Answer: a.Answer, Tags: a.tags, Policy: a.policy, Epoch: a.epoch}, err
 }

@@ -109,9 +109,3 @@ func (v *View) walkTags(ctx context.Context, top format.Path, visit func(format.
 	walk.Visit = visit
 	return walk.Run(ctx, top)
 }
-
-// policy returns the one that was in force in v.
-func (v *View) policy(ctx context.Context) (*state.Policy, error) {
-	a, err := v.query(ctx, "/", format.Query{Kind: format.Stat}, device.ReadRequest{})
-	return a.policy, err
-}

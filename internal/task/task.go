@@ -1,5 +1,5 @@
-// Package task says what the long tasks below it may ask of a client. They are restores, the search
-// before a purge, and saving again what a recovery has cut off.
+// Package task says what the long tasks below it may ask of a client. They are logs, restores, the search
+// before a purge, saving again what a recovery has cut off, and the like.
 //
 // A task has no key of the device or of a zone. What it reads has been verified already, and what it saves
 // is sealed and signed like any program's change. No plain read or save runs a task's code: package
@@ -35,6 +35,8 @@ type Client interface {
 	// Locate uses the policy that the device holds, or a fresh one if that shuts the device out.
 	Locate(ctx context.Context, name string) (Place, error)
 	LocateUnder(ctx context.Context, p *state.Policy, name string) (Place, error)
+	// Names returns what decrypts those in a directory.
+	Names(ctx context.Context, p *state.Policy, dir format.Path) (Names, error)
 
 	// EachBlock visits the blocks of some contents, the root too. An index that is missing, and not purged, is an error.
 	EachBlock(ctx context.Context, root format.Hash, levels uint8, visit func(format.Hash)) error
@@ -47,8 +49,15 @@ type Device interface {
 	KnownPolicy() *state.Policy
 	Policy(ctx context.Context) (*state.Policy, format.DeviceID, error)
 	Records(ctx context.Context, from, to uint64, visit func(*proof.Record) error) error
+	Read(context.Context, device.ReadRequest) (*device.ReadResult, error)
+	Trace(ctx context.Context, at uint64, path format.Path, scan device.Scan) (*device.TraceStep, error)
+	Differences(ctx context.Context, at [2]uint64, dir format.Path, after *format.Tag) (*device.DiffPage, error)
+	LocalAmendments(context.Context, *state.Policy) ([]format.Amendment, error)
 	Horizon(ctx context.Context) (*device.Horizon, error)
 }
+
+// Names decrypts the name of the entry with a tag, or fails if that is not its true one.
+type Names func(sealed []byte, tag format.Tag) (string, error)
 
 // A Place is where a path leads.
 type Place struct {
@@ -81,6 +90,7 @@ type Found struct {
 	*state.Answer
 	Tags   format.Path
 	Policy *state.Policy
+	Epoch  uint64
 }
 
 // PolicyOf returns the one that was in force in v.

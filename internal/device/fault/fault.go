@@ -208,3 +208,8 @@ func (r reason) Unwrap() error { return r.kind }
 func Because(kind error, text string, args ...any) error {
 	return reason{kind, fmt.Sprintf(text, args...)}
 }
+
+// IsUnknowable reports whether an error means that an old entry is not to be had, however often one asks.
+func IsUnknowable(err error) bool {
+	return IsNoReader(err) || errors.Is(err, ErrExpired) || errors.Is(err, ErrUnprotected) || errors.Is(err, device.ErrOutsideToken)
+}

@@ -96,7 +96,7 @@ func (s *versionSearch) searchPresent(ctx context.Context) error {
 }
 
 func (s *versionSearch) refuseFor(ctx context.Context, unread use) error {
-	name, err := s.client.Spell(ctx, s.client.Device().KnownPolicy(), unread.path, 0)
+	name, err := spell(ctx, s.client, s.client.Device().KnownPolicy(), unread.path, 0)
 	if err != nil {
 		return err
 	}

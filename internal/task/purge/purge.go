@@ -9,39 +9,12 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/fault"
-	"forkguard.dev/forkguard/internal/device/plain"
-	"forkguard.dev/forkguard/internal/task"
+	"forkguard.dev/forkguard/internal/task/history"
 )
 
 // A Client is what a search needs.
-type Client interface {
-	task.Client
-	Path(ctx context.Context, name string) (Path, error)
-	// Spell turns tags into the names that they had in an epoch. If that is 0, or cannot be read, it gives their present names.
-	Spell(ctx context.Context, p *state.Policy, tags format.Path, epoch uint64) (string, error)
-}
-
-// A Path is one that has been looked up in the present.
-type Path interface {
-	Epoch() uint64
-	Policy() *state.Policy
-	// EveryTags returns the tags that the path has had, as far as this device has the keys.
-	EveryTags(ctx context.Context) ([]format.Path, error)
-	// Log visits all that the path has held, newest first.
-	Log(ctx context.Context, visit func(Logged) bool) error
-	// LogOf is Log for other tags in the same zone, from an epoch back.
-	LogOf(ctx context.Context, tags format.Path, epoch uint64, visit func(Logged) bool) error
-}
-
-// Logged is what a path came to hold.
-type Logged struct {
-	Epoch uint64
-	Entry *plain.Entry // nil if the path became empty
-	Tags  format.Path
-	Cause *format.Change // nil at the horizon
-}
+type Client = history.Client
 
 // A Plan has the fields that client.Purge describes.
 type Plan struct {
@@ -77,7 +50,7 @@ func NewPlan(ctx context.Context, c Client, path string) (*Plan, error) {
 		switch first, isShared := s.earlier[root]; {
 		case s.inUse[root] || policy.IsPurged(root):
 		case isShared:
-			if v.FirstAt, err = c.Spell(ctx, policy, first.path, first.epoch); err != nil {
+			if v.FirstAt, err = spell(ctx, c, policy, first.path, first.epoch); err != nil {
 				return nil, err
 			}
 			plan.Shared = append(plan.Shared, v)
@@ -96,7 +69,7 @@ func NewPlan(ctx context.Context, c Client, path string) (*Plan, error) {
 
 func spellAll(ctx context.Context, c Client, paths []format.Path) (names []string, _ error) {
 	for _, tags := range paths {
-		name, err := c.Spell(ctx, c.Device().KnownPolicy(), tags, 0)
+		name, err := spell(ctx, c, c.Device().KnownPolicy(), tags, 0)
 		if err != nil {
 			return nil, err
 		}

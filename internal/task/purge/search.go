@@ -15,13 +15,14 @@ import (
 	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/device/plain"
 	"forkguard.dev/forkguard/internal/device/tagwalk"
+	"forkguard.dev/forkguard/internal/task/history"
 )
 
 // A versionSearch finds the versions of the files that were ever at a path, and the present files that have one.
 // It first learns all of those files from the path, and only then looks for them under other names. The horizon can move at any time.
 type versionSearch struct {
 	client Client
-	path   Path
+	path   *pastPath
 
 	versions map[format.Hash]Version // the first with each root
 	files    map[uint64]bool         // their IDs
@@ -34,8 +35,8 @@ type versionSearch struct {
 
 	leads    []lead // that are still to be followed
 	followed map[lead]bool
-	logs     map[string][]Logged      // whole ones, by encoded path
-	links    map[string][]format.Path // the names that each encoded path has been linked to
+	logs     map[string][]history.Version // whole ones, by encoded path
+	links    map[string][]format.Path     // the names that each encoded path has been linked to
 }
 
 // A lead is another path that a file has had: up to an epoch, or at any time if that is 0.
@@ -47,7 +48,7 @@ type lead struct {
 func newVersionSearch(c Client) *versionSearch {
 	return &versionSearch{
 		client: c, versions: map[format.Hash]Version{}, files: map[uint64]bool{}, inUse: map[format.Hash]bool{},
-		followed: map[lead]bool{}, logs: map[string][]Logged{}, earlier: map[format.Hash]use{},
+		followed: map[lead]bool{}, logs: map[string][]history.Version{}, earlier: map[format.Hash]use{},
 	}
 }
 
@@ -97,12 +98,12 @@ func (s *versionSearch) horizon(ctx context.Context) (uint64, error) {
 
 // searchPath finds every file that has been at a path, under whatever tags that had then.
 func (s *versionSearch) searchPath(ctx context.Context, path string) (err error) {
-	s.path, err = s.client.Path(ctx, path)
+	s.path, err = lookUp(ctx, s.client, path)
 	if err != nil {
 		return err
 	}
-	var versions []Logged
-	err = s.path.Log(ctx, func(v Logged) bool {
+	var versions []history.Version
+	err = s.path.log.Each(ctx, func(v history.Version) bool {
 		if versions = append(versions, v); v.Entry != nil {
 			s.followed[lead{tagwalk.Key(v.Tags), v.Entry.ID, 0}] = true
 		}
@@ -130,11 +131,11 @@ func (s *versionSearch) searchPath(ctx context.Context, path string) (err error)
 // findUnlogged reads the history for what a log does not show: hard links from its path, and refused saves.
 func (s *versionSearch) findUnlogged(ctx context.Context) error {
 	s.links = map[string][]format.Path{}
-	spellings, err := s.path.EveryTags(ctx)
+	spellings, err := s.path.everyTags(ctx)
 	if err != nil {
 		return err
 	}
-	return s.client.Device().Records(ctx, 1, s.path.Epoch(), func(r *proof.Record) error {
+	return s.client.Device().Records(ctx, 1, s.path.now.Until, func(r *proof.Record) error {
 		s.takeRefused(r, spellings)
 		s.eachChangeIn(r, func(c *format.Change) {
 			if c.Action == format.HardLink {
@@ -222,7 +223,7 @@ func (s *versionSearch) knownSize() uint64 {
 	if s.path == nil {
 		return 0
 	}
-	return s.path.Epoch()
+	return s.path.now.Until
 }
 
 func (s *versionSearch) takeLogged(e *plain.Entry) {
@@ -244,7 +245,7 @@ func (s *versionSearch) takeEntry(e *format.Entry, epoch uint64) {
 
 func (s *versionSearch) versionOf(n *format.Content, writer format.DeviceID, nanos int64, epoch uint64) Version {
 	v := Version{Root: n.Root, Epoch: epoch, Time: time.Unix(0, nanos), Size: int64(min(n.Size, math.MaxInt64))}
-	if p := s.path.Policy(); int(writer) < len(p.Devices) {
+	if p := s.path.now.Under; int(writer) < len(p.Devices) {
 		v.User = p.Users[p.Devices[writer].User].Name
 	}
 	return v
@@ -258,12 +259,12 @@ func (s *versionSearch) takeVersion(v Version) {
 }
 
 // takeLog takes the versions of some files from a log, and notes where they came from and went.
-func (s *versionSearch) takeLog(newestFirst []Logged, isWanted func(file uint64) bool) {
+func (s *versionSearch) takeLog(newestFirst []history.Version, isWanted func(file uint64) bool) {
 	for i, v := range newestFirst {
 		if v.Entry == nil || !v.Entry.Mode.IsRegular() || !isWanted(v.Entry.ID) {
 			continue
 		}
-		s.takeLogged(v.Entry)
+		s.takeLogged(&v.Entry.Entry)
 		for _, link := range s.links[tagwalk.Key(v.Tags)] {
 			s.addLead(link, v.Entry.ID, 0)
 		}
@@ -309,12 +310,12 @@ func (s *versionSearch) follow(ctx context.Context, l lead) (err error) {
 }
 
 // readLog reads a whole log or, if the lead has an epoch, only as far back as the file was at its path.
-func (s *versionSearch) readLog(ctx context.Context, l lead) (versions []Logged, err error) {
+func (s *versionSearch) readLog(ctx context.Context, l lead) (versions []history.Version, err error) {
 	var tags format.Path
 	if err := codec.Decode([]byte(l.path), &tags); err != nil {
 		return nil, err
 	}
-	err = s.path.LogOf(ctx, tags, cmp.Or(l.epoch, s.path.Epoch()), func(v Logged) bool {
+	err = s.path.logOf(ctx, tags, cmp.Or(l.epoch, s.path.now.Until), func(v history.Version) bool {
 		versions = append(versions, v)
 		if l.epoch == 0 || v.Entry == nil || v.Entry.ID != l.file {
 			return true

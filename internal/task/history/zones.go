@@ -1,4 +1,4 @@
-package client
+package history
 
 import (
 	"context"
@@ -8,38 +8,40 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
+	"forkguard.dev/forkguard/internal/task"
 )
 
-// outerZones are those of the zones around a directory under whose keys it may have held anything, outermost first.
-type outerZones []outerZone
+// OuterZones are those of the zones around a directory under whose keys it may have held anything, outermost first.
+type OuterZones []OuterZone
 
-type outerZone struct {
-	id format.RuleID
-	// isOpen says that some of that is not behind a break yet, so the zone's new readers would get it.
-	isOpen bool
+// An OuterZone is one of those.
+type OuterZone struct {
+	ID format.RuleID
+	// IsOpen says that some of that is not behind a break yet, so the zone's new readers would get it.
+	IsOpen bool
 }
 
 // A pastSearch looks through the history for the zones under whose keys a directory has held anything.
 type pastSearch struct {
-	client *Client
+	client Client
 	policy *state.Policy
 	newest map[format.RuleID]format.KeyID // the latest key of each that may have been in use then
 	seen   map[string]bool                // paths
 }
 
-// outerZonesOf searches the past of the directory at a path, and of those that were moved there. What it cannot know counts as held.
-func (c *Client) outerZonesOf(ctx context.Context, p *state.Policy, dir string, tags format.Path) (zones outerZones, _ error) {
+// OuterZonesOf searches the past of the directory at a path, and of those that were moved there. What it cannot know counts as held.
+func OuterZonesOf(ctx context.Context, c Client, p *state.Policy, dir string, tags format.Path) (zones OuterZones, _ error) {
 	s := &pastSearch{c, p, map[format.RuleID]format.KeyID{}, map[string]bool{}}
 	err := s.search(ctx, dir)
-	isUnknown := errors.Is(err, ErrLostHistory) || err == errUnnamed || isUnknowable(err)
+	isUnknown := errors.Is(err, fault.ErrLostHistory) || err == errUnnamed || fault.IsUnknowable(err)
 	if err != nil && !isUnknown {
 		return nil, err
 	}
 	for depth := range tags {
 		zone := p.Zone(tags[:depth])
 		if key, hasHeld := s.newest[zone.ID]; len(zone.Path) == depth && (hasHeld || isUnknown) {
-			zones = append(zones, outerZone{zone.ID, isUnknown || key >= chainStart(zone)})
+			zones = append(zones, OuterZone{zone.ID, isUnknown || zone.Break == nil || key >= zone.Break.Since})
 		}
 	}
 	return zones, nil
@@ -50,8 +52,7 @@ var errUnnamed = errors.New("a former path has no name")
 func (s *pastSearch) search(ctx context.Context, dir string) error {
 	s.seen[dir] = true
 	var versions []Version // newest first
-	log := s.client.Log(dir)
-	log.showsUnprotected = true
+	log := &Log{Client: s.client, Path: dir, ShowsUnprotected: true}
 	if err := log.Each(ctx, func(v Version) bool { versions = append(versions, v); return true }); err != nil {
 		return err
 	}
@@ -59,14 +60,14 @@ func (s *pastSearch) search(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	var oldest *Info // the directory that was there at the horizon, whose earlier names nothing shows
-	if n := len(versions); n > 0 && versions[n-1].Action == "" && versions[n-1].Info.IsDir() {
-		oldest = versions[n-1].Info
+	var oldest *Entry // the directory that was there at the horizon, whose earlier names nothing shows
+	if n := len(versions); n > 0 && versions[n-1].Action == "" && versions[n-1].Entry.IsDir() {
+		oldest = versions[n-1].Entry
 	}
 	for _, size := range sizes {
-		var since *Info
+		var since *Entry
 		if i := slices.IndexFunc(versions, func(v Version) bool { return size == 0 || v.Epoch <= size }); i >= 0 {
-			since = versions[i].Info
+			since = versions[i].Entry
 		}
 		if size != 0 && size < log.Horizon {
 			since = oldest
@@ -76,14 +77,14 @@ func (s *pastSearch) search(ctx context.Context, dir string) error {
 		}
 	}
 	for _, v := range versions {
-		if v.Info == nil || !v.Info.IsDir() || v.cause == nil || !v.cause.Action.Moves() {
+		if v.Entry == nil || !v.Entry.IsDir() || v.Cause == nil || !v.Cause.Action.Moves() {
 			continue
 		}
-		then, err := (&View{client: s.client, epoch: v.Epoch - 1}).policy(ctx)
+		then, err := task.PolicyOf(ctx, s.client.ViewAt(v.Epoch-1))
 		if err != nil {
 			return err
 		}
-		from, err := s.client.spellAt(ctx, then, slices.Concat(v.cause.Path, v.tags[len(v.cause.To):]), v.Epoch-1)
+		from, err := Spell(ctx, s.client, then, slices.Concat(v.Cause.Path, v.Tags[len(v.Cause.To):]), v.Epoch-1)
 		if slices.Contains(strings.Split(from, "/"), "?") {
 			return errUnnamed
 		}
@@ -110,11 +111,11 @@ func (s *pastSearch) statesToSee(ctx context.Context, versions []Version, horizo
 		add(v.Epoch - 1)
 		add(v.Epoch)
 	}
-	amendments, err := s.client.device.LocalAmendments(ctx, s.policy)
+	amendments, err := s.client.Device().LocalAmendments(ctx, s.policy)
 	zones := map[format.RuleID]bool{}
 	for _, a := range amendments {
 		for _, r := range a.Rules {
-			isAround := func(v Version) bool { return v.tags.Within(r.Path) }
+			isAround := func(v Version) bool { return v.Tags.Within(r.Path) }
 			if r.Readers != nil && !zones[r.ID] && slices.ContainsFunc(versions, isAround) {
 				add(a.Position.Epoch)
 			}
@@ -132,8 +133,8 @@ func (s *pastSearch) statesToSee(ctx context.Context, versions []Version, horizo
 
 // look notes the zone of a directory in a state, unless that shows it as empty and as it was in a version, which may be nil.
 // Its ChangeTime moves whenever a name comes or goes. A snapshot that lacks the version's directory may have it under another name.
-func (s *pastSearch) look(ctx context.Context, dir string, size uint64, since *Info) error {
-	a, err := (&View{client: s.client, epoch: size}).query(ctx, dir, format.Query{Kind: format.Stat}, device.ReadRequest{ShowsUnprotected: true})
+func (s *pastSearch) look(ctx context.Context, dir string, size uint64, since *Entry) error {
+	a, err := s.client.ViewAt(size).Find(ctx, dir, true)
 	if err != nil {
 		return err
 	}
@@ -142,12 +143,12 @@ func (s *pastSearch) look(ctx context.Context, dir string, size uint64, since *I
 	if isUntouched && (!isThere || a.Tree == format.Hash{}) {
 		return nil
 	}
-	zone := a.policy.Zone(a.tags)
-	s.newest[zone.ID] = max(s.newest[zone.ID], a.policy.NewestKey(zone.ID).ID)
+	zone := a.Policy.Zone(a.Tags)
+	s.newest[zone.ID] = max(s.newest[zone.ID], a.Policy.NewestKey(zone.ID).ID)
 	firstKey := func(id format.RuleID) int {
-		return slices.IndexFunc(a.policy.Keys, func(k format.ZoneKey) bool { return k.Zone == id })
+		return slices.IndexFunc(a.Policy.Keys, func(k format.ZoneKey) bool { return k.Zone == id })
 	}
-	for _, former := range a.policy.FormerZones(zone) { // each that is older got a break when it was left
+	for _, former := range a.Policy.FormerZones(zone) { // each that is older got a break when it was left
 		if _, isNoted := s.newest[former]; !isNoted && firstKey(former) < firstKey(zone.ID) {
 			s.newest[former] = 0
 		}

@@ -1,4 +1,4 @@
-package client
+package history
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/device/fault"
 )
 
 // An epoch has no time, since nobody would be trusted to give it one. Updates and seals have
@@ -24,19 +25,14 @@ type vote struct {
 	isLater bool
 }
 
-// EpochAt returns the epoch that was the newest at a time, by the clocks of the users who were at work. A wrong clock
-// misleads it only where its user has worked nearly alone. It fails with [ErrExpired] for a time before all history that is kept.
-func (c *Client) EpochAt(ctx context.Context, t time.Time) (uint64, error) {
-	now, err := c.ViewOf(ctx)
-	if err != nil {
-		return 0, err
-	}
+// EpochAt returns the epoch that was the newest at a time, given the one that is now.
+func EpochAt(ctx context.Context, c Client, newest uint64, t time.Time) (uint64, error) {
 	var found []vote
-	for low, high := c.firstEpoch(), now.epoch+1; high-low > 1; {
+	for low, high := firstEpoch(c), newest+1; high-low > 1; {
 		middle := low + (high-low)/2
-		votes, err := c.poll(ctx, middle, t)
+		votes, err := poll(ctx, c, middle, t)
 		if err != nil {
-			return 0, fail("find the epoch of", t.Format(time.RFC3339), err)
+			return 0, err
 		}
 		if _, balance := tally(votes); balance >= 0 {
 			low, found = middle, votes
@@ -46,31 +42,23 @@ func (c *Client) EpochAt(ctx context.Context, t time.Time) (uint64, error) {
 	}
 	epoch, _ := tally(found)
 	if epoch == 0 {
-		return 0, fail("find the epoch of", t.Format(time.RFC3339), because(ErrExpired, "no history is kept from that long ago"))
+		return 0, fault.Because(fault.ErrExpired, "no history is kept from that long ago")
 	}
 	return epoch, nil
 }
 
-// firstEpoch returns the oldest that c may ask about.
-func (c *Client) firstEpoch() uint64 {
-	if c.keys.token != nil {
-		return c.keys.token.grant.Since
-	}
-	return 1
-}
-
 // poll returns the last votes up to an epoch, newest first.
-func (c *Client) poll(ctx context.Context, epoch uint64, t time.Time) (votes []vote, err error) {
-	first := c.firstEpoch()
+func poll(ctx context.Context, c Client, epoch uint64, t time.Time) (votes []vote, err error) {
+	first := firstEpoch(c)
 	for to, span := epoch, uint64(16); to > first && len(votes) < pollVotes && (len(votes) == 0 || epoch-to < pollEpochs); span *= 2 {
 		from, reached := to-min(span, to-first), to
-		err := c.device.Records(ctx, from, to, func(r *proof.Record) error {
-			c.activity.NoteVerified()
+		err := c.Device().Records(ctx, from, to, func(r *proof.Record) error {
+			c.NoteVerified()
 			reached = r.Header.Number
 			for i := range r.Counted {
 				s := &r.Counted[i].Structure
 				if nanos := max(s.Update.Time, s.SealedAt); nanos != 0 {
-					votes = append(votes, vote{r.Header.Number + 1, c.userOf(s.Principal()), time.Unix(0, nanos).After(t)})
+					votes = append(votes, vote{r.Header.Number + 1, userOf(c, s.Principal()), time.Unix(0, nanos).After(t)})
 				}
 			}
 			return nil
@@ -83,8 +71,8 @@ func (c *Client) poll(ctx context.Context, epoch uint64, t time.Time) (votes []v
 	return votes, nil
 }
 
-func (c *Client) userOf(id format.DeviceID) format.UserID {
-	if devices := c.device.KnownPolicy().Devices; int(id) < len(devices) {
+func userOf(c Client, id format.DeviceID) format.UserID {
+	if devices := c.Device().KnownPolicy().Devices; int(id) < len(devices) {
 		return devices[id].User
 	}
 	return 0

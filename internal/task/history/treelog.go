@@ -1,4 +1,4 @@
-package client
+package history
 
 import (
 	"context"
@@ -6,22 +6,18 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
+	"forkguard.dev/forkguard/internal/task"
 )
 
-// EachChange calls visit with each change at or below the path that came after an epoch, newest first, until it returns false.
-// They are those that a [Watcher] would have given. It sets Horizon, Hidden and Unproven for that stretch, as Each does.
-//
-// It reads the updates only of the stretches at whose ends the path differs, so its time follows what has changed there.
-func (l *Log) EachChange(ctx context.Context, since uint64, visit func(RecentChange) bool) error {
-	l.Horizon, l.Hidden, l.Unproven = 0, 0, nil
-	now, err := l.client.ViewOf(ctx, l.path)
+func (l *Log) EachChange(ctx context.Context, since uint64, visit func(Change) bool) error {
+	now, err := l.Client.ViewOf(ctx, l.Path)
 	if err != nil {
 		return err
 	}
 	w := treeLog{Log: l, visit: visit}
-	if w.rest, err = l.stateAt(ctx, now.epoch); err == nil && w.rest.Answer == nil {
-		err = errNotReader
+	if w.rest, err = l.stateAt(ctx, now.Epoch()); err == nil && w.rest.Answer == nil {
+		err = fault.ErrNotReader
 	}
 	if err == nil {
 		err = w.eachAfterEpoch(ctx, since)
@@ -29,77 +25,77 @@ func (l *Log) EachChange(ctx context.Context, since uint64, visit func(RecentCha
 	if err == errEnough {
 		return nil
 	}
-	return fail("log", l.path, err)
+	return fault.At("log", l.Path, err)
 }
 
 // A treeLog is one call of EachChange.
 type treeLog struct {
 	*Log
-	visit func(RecentChange) bool
-	rest  answer // the changes up to here are still to be visited
+	visit func(Change) bool
+	rest  task.Found // the changes up to here are still to be visited
 }
 
 // eachAfterEpoch begins again, with what is left, if the horizon moves meanwhile.
 func (l *treeLog) eachAfterEpoch(ctx context.Context, since uint64) error {
 	for tried := uint64(0); ; {
-		oldest := l.client.firstEpoch()
-		if l.client.keys.token == nil {
-			retention, err := l.client.Retention(ctx)
+		oldest := firstEpoch(l.Client)
+		if _, isJob := l.Client.JobSince(); !isJob {
+			horizon, err := l.Client.Device().Horizon(ctx)
 			if err != nil {
-				return err
+				return fault.At("read", "retention", err)
 			}
-			oldest = max(oldest, retention.Horizon)
+			oldest = max(oldest, horizon.Size())
 		}
 		if since < oldest && oldest > 1 {
 			l.Horizon = oldest
 		}
 		first := max(since, oldest)
-		if first >= l.rest.epoch {
+		if first >= l.rest.Epoch {
 			return nil
 		}
 		if first == tried {
-			return ErrExpired
+			return fault.ErrExpired
 		}
 		tried = first
 		from, err := l.stateAt(ctx, first)
 		if err == nil {
 			err = l.eachAfter(ctx, from)
 		}
-		if !errors.Is(err, ErrExpired) {
+		if !errors.Is(err, fault.ErrExpired) {
 			return err
 		}
 	}
 }
 
 // stateAt returns no Answer for an epoch in which this device could not look at the path.
-func (l *Log) stateAt(ctx context.Context, epoch uint64) (answer, error) {
-	a, err := (&View{client: l.client, epoch: epoch}).query(ctx, l.path, format.Query{Kind: format.Stat}, device.ReadRequest{})
+func (l *Log) stateAt(ctx context.Context, epoch uint64) (task.Found, error) {
+	a, err := l.Client.ViewAt(epoch).Find(ctx, l.Path, false)
 	if l.Progress != nil {
 		l.Progress()
 	}
-	if isNoReader(err) || errors.Is(err, ErrUnprotected) {
-		a, err = answer{}, nil
+	if fault.IsNoReader(err) || errors.Is(err, fault.ErrUnprotected) {
+		a, err = task.Found{}, nil
 	}
-	a.epoch = epoch
+	a.Epoch = epoch
 	return a, err
 }
 
 // eachAfter visits the rest as far back as a state.
-func (l *treeLog) eachAfter(ctx context.Context, from answer) error {
+func (l *treeLog) eachAfter(ctx context.Context, from task.Found) error {
 	to := l.rest
 	isKnown := from.Answer != nil && to.Answer != nil
-	switch length := to.epoch - from.epoch; {
+	switch length := to.Epoch - from.Epoch; {
 	case isKnown && untouched(&from, &to):
 	case isKnown && from.Status != format.OK && to.Status != format.OK && length > shortStretch && !l.Exhaustive:
-		l.addUnproven(Stretch{from.epoch + 1, to.epoch})
+		l.addUnproven(Stretch{from.Epoch + 1, to.Epoch})
 	case isKnown && length <= watchEpochs:
 		if err := l.eachInRecords(ctx, &from, &to); err != nil {
 			return err
 		}
 	case to.Answer == nil && from.Answer == nil || length == 1:
-		l.Hidden = max(l.Hidden, to.epoch)
+		l.Hidden = max(l.Hidden, to.Epoch)
 	default:
-		middle, err := l.stateAt(ctx, from.epoch+length/2)
+		middle, err := l.stateAt(ctx, from.Epoch+length/2)
 		if err == nil {
 			err = l.eachAfter(ctx, middle)
 		}
@@ -121,9 +117,9 @@ func (l *Log) addUnproven(s Stretch) {
 	}
 }
 
-func (l *treeLog) eachInRecords(ctx context.Context, from, to *answer) error {
-	w := &Watcher{client: l.client, path: l.path, seen: *to, reported: from.epoch, oldestPolicy: from.policy.Number, hadLinks: from.holdsLinks()}
-	changes, err := w.changesUpTo(ctx, to.epoch)
+func (l *treeLog) eachInRecords(ctx context.Context, from, to *task.Found) error {
+	w := &Watcher{client: l.Client, path: l.Path, seen: *to, reported: from.Epoch, oldestPolicy: from.Policy.Number, hadLinks: holdsLinks(from)}
+	changes, err := w.changesUpTo(ctx, to.Epoch)
 	for _, change := range slices.Backward(changes) {
 		if !l.visit(change) {
 			return errEnough

@@ -1,4 +1,4 @@
-package client
+package history
 
 import (
 	"cmp"
@@ -9,8 +9,8 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
-	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/fault"
+	"forkguard.dev/forkguard/internal/task"
 )
 
 // findLinkedWrites sets linkedWrites for the epochs that are about to be reported. The
@@ -18,20 +18,20 @@ import (
 // have lost that name since.
 func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []*proof.Record, eras []watchedEra, names *pathDecrypter) error {
 	w.linkedWrites = nil
-	if !w.hadLinks && !w.seen.holdsLinks() && !slices.ContainsFunc(records, makesLink) {
+	if !w.hadLinks && !holdsLinks(&w.seen) && !slices.ContainsFunc(records, makesLink) {
 		return nil
 	}
 	w.linkedWrites, w.linkedFiles = map[format.Stamp]bool{}, map[format.Stamp]bool{}
-	before := &View{client: w.client, epoch: w.reported}
-	after := &View{client: w.client, epoch: epoch}
+	before := w.client.ViewAt(w.reported)
+	after := w.client.ViewAt(epoch)
 	for _, record := range records {
 		if err := w.addPassingLinks(ctx, record, eras, names, after); err != nil {
 			return err
 		}
 	}
-	err := before.DiffEntries(ctx, after, w.path, func(d Difference) error {
+	err := before.Diff(ctx, after, w.path, true, func(d task.Difference) error {
 		isNewDir := d.After != nil && d.After.IsDir() && (d.Before == nil || !d.Before.IsDir())
-		if isNewDir || d.why == ErrUnprotected { // the diff does not look inside
+		if isNewDir || d.Unreadable == fault.ErrUnprotected { // the diff does not look inside
 			return w.addLinkedFiles(ctx, after, d.Path)
 		}
 		if d.After != nil && !d.After.IsDir() {
@@ -39,10 +39,10 @@ func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []
 		}
 		return nil
 	})
-	if errors.Is(err, ErrUnprotected) {
+	if errors.Is(err, fault.ErrUnprotected) {
 		return w.addLinkedFiles(ctx, after, w.path)
 	}
-	if errors.Is(err, ErrNotExist) {
+	if errors.Is(err, fault.ErrNotExist) {
 		return nil
 	}
 	return err
@@ -50,10 +50,10 @@ func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []
 
 // addPassingLinks sees to the links that no comparison of two states shows: those whose
 // names below the path an epoch took away, and those that it made, whose other names may have gone since.
-func (w *Watcher) addPassingLinks(ctx context.Context, record *proof.Record, eras []watchedEra, names *pathDecrypter, last *View) error {
+func (w *Watcher) addPassingLinks(ctx context.Context, record *proof.Record, eras []watchedEra, names *pathDecrypter, last task.View) error {
 	epoch := record.Header.Number + 1
-	previous := &View{client: w.client, epoch: epoch - 1}
-	add := func(h *format.Change, tags format.Path, view *View) error {
+	previous := w.client.ViewAt(epoch - 1)
+	add := func(h *format.Change, tags format.Path, view task.View) error {
 		switch {
 		case slices.ContainsFunc(eras, func(era watchedEra) bool { return era.tags.Within(tags) }):
 			return w.addLinkedFiles(ctx, view, w.path)
@@ -91,19 +91,19 @@ func (w *Watcher) addPassingLinks(ctx context.Context, record *proof.Record, era
 
 // addLinkedFiles puts into linkedWrites the version of the file at a path, or of every linked one below it, changed or not.
 // It passes over what this device may not read, and over a directory that has become protected only since.
-func (w *Watcher) addLinkedFiles(ctx context.Context, view *View, name string) error {
-	found, err := view.query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{})
+func (w *Watcher) addLinkedFiles(ctx context.Context, view task.View, name string) error {
+	found, err := view.Find(ctx, name, false)
 	if err != nil || found.Status != format.OK {
 		return fault.UnlessBarred(err)
 	}
 	if found.Entry.Kind != format.Dir {
-		w.noteFile(found.Entry.ID, found.Entry.Version, found.holdsLinks())
+		w.noteFile(found.Entry.ID, found.Entry.Version, holdsLinks(&found))
 		return nil
 	}
-	if !found.holdsLinks() {
+	if !holdsLinks(&found) {
 		return nil
 	}
-	_, entries, err := view.ReadDir(ctx, name)
+	entries, err := view.ReadDir(ctx, name)
 	if err != nil {
 		return fault.UnlessBarred(err)
 	}
@@ -131,10 +131,10 @@ func (w *Watcher) addWritesToLinkedFiles(ctx context.Context, writes map[format.
 	}
 	for stamp, write := range writes {
 		if !write.isLookedUp {
-			before, err := w.client.device.Read(ctx, device.ReadRequest{At: epoch - 1, Queries: []format.Query{{Kind: format.Stat, Path: write.path}}})
+			before, err := statAt(ctx, w.client, epoch-1, write.path)
 			if err == nil {
-				write.file = before.Found[0].Entry.ID
-			} else if !isUnknowable(err) {
+				write.file = before.Entry.ID
+			} else if !fault.IsUnknowable(err) {
 				return err
 			}
 			write.isLookedUp = true

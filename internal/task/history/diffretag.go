@@ -1,4 +1,4 @@
-package client
+package history
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 // A name that its zone lacked at a Retag has another tag when it comes back. The tree cannot pair those two, so a diff does that by name.
 
 func (p *pair) comesBackAs(next *pair) bool {
-	return p.name == next.name && p.infos[1] == nil && next.infos[0] == nil
+	return p.name == next.name && p.entries[1] == nil && next.entries[0] == nil
 }
 
 // isRetagged reports whether two paths of the same names, one in each view, part in a zone that has had a Retag between those.
@@ -23,11 +23,11 @@ func (d *differ) isRetagged(before, after format.Path) bool {
 	}
 	was, is := d.then[0].Zone(before[:depth]), d.then[1].Zone(after[:depth])
 	hasSameKeys := d.then[1].MayHoldKeysOf(is, was.ID) || d.then[0].MayHoldKeysOf(was, is.ID)
-	return d.byName && hasSameKeys && d.then[0].LastRetag(was) != d.then[1].LastRetag(is)
+	return d.ByName && hasSameKeys && d.then[0].LastRetag(was) != d.then[1].LastRetag(is)
 }
 
 // retagged is entry for a path whose tags differ between the views. It lists both sides whole.
-func (d *differ) retagged(ctx context.Context, name string, before, after *Info) error {
+func (d *differ) retagged(ctx context.Context, name string, before, after *Entry) error {
 	difference := Difference{Path: name, Before: before, After: after}
 	if !d.skip(before, after) {
 		if err := d.visit(difference); err != nil {
@@ -37,16 +37,16 @@ func (d *differ) retagged(ctx context.Context, name string, before, after *Info)
 	if before == nil || after == nil || !before.IsDir() || !after.IsDir() {
 		return nil
 	}
-	children := map[string][2]*Info{}
+	children := map[string][2]*Entry{}
 	for side, epoch := range d.at {
-		_, err := (&View{client: d.client, epoch: epoch, standIns: true}).list(ctx, name, func(info Info) bool {
-			both := children[info.Name]
-			both[side] = &info
-			children[info.Name] = both
-			return true
-		})
+		entries, err := d.client.ListAll(ctx, epoch, name)
 		if err != nil {
 			return d.unreadable(difference, err)
+		}
+		for _, entry := range entries {
+			both := children[entry.Name]
+			both[side] = entry
+			children[entry.Name] = both
 		}
 	}
 	for _, child := range slices.Sorted(maps.Keys(children)) {
