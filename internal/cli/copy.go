@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/fetched"
 	"forkguard.dev/forkguard/internal/access/transfer"
-	"forkguard.dev/forkguard/internal/device/home"
 )
 
 func init() { register(groupFiles, newPut, newGet, newCat) }
@@ -259,7 +259,7 @@ func (a *app) get(ctx context.Context, c *client.Client, arg, local string, recu
 	if err != nil {
 		return err
 	}
-	links := home.Dir(dir).FetchedLinks()
+	links := fetched.In(dir)
 	folder, _ := filepath.Split(local) // a symlink at the very end is never followed
 	p.Local(1)
 	err = links.Check(folder)

@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/access/fetched"
 	"forkguard.dev/forkguard/internal/sys/diskspace"
 	"forkguard.dev/forkguard/internal/sys/pasted"
 )
@@ -67,7 +67,7 @@ func (a *app) checkLinks(local string) error {
 	if err != nil {
 		return nil // without a home it has fetched nothing
 	}
-	return home.Dir(dir).FetchedLinks().Check(local)
+	return fetched.In(dir).Check(local)
 }
 
 // statLocal is os.Stat for a local path as the user gave it.

@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/fetched"
 	"forkguard.dev/forkguard/internal/access/synced"
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/access/transfer"
-	"forkguard.dev/forkguard/internal/device/home"
 )
 
 func init() { register(groupFiles, newSync) }
@@ -100,7 +100,7 @@ func (s *syncCommand) checkPatterns(ctx context.Context, c *client.Client, o tra
 func (s *syncCommand) once(ctx context.Context, c *client.Client, o transfer.Observer) (changes []synced.Change, err error) {
 	var mu sync.Mutex
 	options := s.options
-	options.Observer, options.Umask, options.Home, options.Linking = o, s.umask, s.home, home.Dir(s.home).FetchedLinks().Add
+	options.Observer, options.Umask, options.Home, options.Linking = o, s.umask, s.home, fetched.In(s.home).Add
 	options.Say = func(text string) {
 		mu.Lock()
 		defer mu.Unlock()

@@ -1,4 +1,5 @@
-package home
+// Package fetched records the local symlinks that a device has fetched, so that no later command follows one.
+package fetched
 
 import (
 	"crypto/sha256"
@@ -17,21 +18,21 @@ import (
 
 const linksFile = "fetched-links"
 
-// FetchedLinks are the local symlinks that this device has fetched.
+// Links are the local symlinks that this device has fetched.
 // A colleague has chosen where they lead, and nothing on the disk tells them from
 // the user's own. Each is known by its target and its time, which it keeps when it is moved.
 //
 // A fetched link gets a slightly other time than the link that it is a copy of. An older
 // record also has "own" lines, for the user's links whose copies were given the same time.
-type FetchedLinks struct {
-	dir Dir
+type Links struct {
+	home string
 
 	mu    sync.Mutex
 	known map[string]bool // nil until the file has been read
 }
 
-// FetchedLinks returns the home's record of them. It needs no lock on the home.
-func (d Dir) FetchedLinks() *FetchedLinks { return &FetchedLinks{dir: d} }
+// In returns a home's record of them. It needs no lock on the home.
+func In(home string) *Links { return &Links{home: home} }
 
 // identify returns what the record knows a symlink by.
 func identify(target string, link fs.FileInfo) string {
@@ -47,11 +48,11 @@ func identifyOwn(link fs.FileInfo, id string) string {
 }
 
 // has reads the file if it has not done so yet. l.mu is held.
-func (l *FetchedLinks) has(id string) (bool, error) {
+func (l *Links) has(id string) (bool, error) {
 	if l.known != nil {
 		return l.known[id], nil
 	}
-	data, err := os.ReadFile(l.dir.path(linksFile))
+	data, err := os.ReadFile(filepath.Join(l.home, linksFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
@@ -66,7 +67,7 @@ func (l *FetchedLinks) has(id string) (bool, error) {
 }
 
 // isFetched reports whether a symlink may be one of them. l.mu is held.
-func (l *FetchedLinks) isFetched(target string, link fs.FileInfo) (bool, error) {
+func (l *Links) isFetched(target string, link fs.FileInfo) (bool, error) {
 	id := identify(target, link)
 	fetched, err := l.has(id)
 	if !fetched {
@@ -76,7 +77,7 @@ func (l *FetchedLinks) isFetched(target string, link fs.FileInfo) (bool, error) 
 }
 
 // Add records a symlink, durably. Call it before the link gets its name.
-func (l *FetchedLinks) Add(target string, link fs.FileInfo) error {
+func (l *Links) Add(target string, link fs.FileInfo) error {
 	id := identify(target, link)
 	l.mu.Lock()
 	known, err := l.has(id)
@@ -84,19 +85,19 @@ func (l *FetchedLinks) Add(target string, link fs.FileInfo) error {
 	if known || err != nil {
 		return err
 	}
-	f, err := os.OpenFile(l.dir.path(linksFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	f, err := os.OpenFile(filepath.Join(l.home, linksFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = f.WriteString("\n" + id) // the line before may be torn
-	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(string(l.dir)))
+	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(l.home))
 }
 
 // maxLinks is more symlinks than any kernel follows for one path.
 const maxLinks = 255
 
 // Check fails if an absolute path leads through one of them, or ends in one.
-func (l *FetchedLinks) Check(path string) error {
+func (l *Links) Check(path string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at, rest := cutRoot(path) // at holds no symlink
