@@ -89,7 +89,7 @@ func (c *Client) SetFailureZones(ctx context.Context, zones map[int]string) erro
 	if dropsZones(c.KnownNodes(), zones) {
 		dropping, done := context.WithCancel(ctx)
 		defer done()
-		c.device.WaiveZones(dropping)
+		c.device.Cluster().WaiveZones(dropping)
 	}
 	return c.editAsAdmin(ctx, "set", "zones", func(d *draft) error {
 		if d.Charter == nil { // and so it is under an older version of apply

@@ -3,11 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/inquiry"
 	"forkguard.dev/forkguard/internal/task/purge"
 )
 
@@ -174,4 +178,29 @@ func (c *Client) isForbidden(block format.Hash) bool {
 func (c *Client) isPurged(block format.Hash) bool {
 	policy := c.device.KnownPolicy()
 	return policy != nil && policy.IsPurged(block)
+}
+
+// AwaitSweeps returns once every node says that it has freed the contents of all versions that have expired.
+// No purge can name those. It fails with [ErrUnswept], and names the nodes, if that takes over 20 seconds.
+// For administrators, since it also has the nodes cut their logs.
+func (c *Client) AwaitSweeps(ctx context.Context) error {
+	return fail("purge", "", c.awaitSweeps(ctx, true))
+}
+
+// awaitSweeps need not cut the logs after a purge of some version, which does that.
+func (c *Client) awaitSweeps(ctx context.Context, cutsLogs bool) error {
+	end := time.Now().Add(inquiry.SweepPatience)
+	reading, cancel := context.WithDeadline(ctx, end)
+	now, err := c.device.Read(reading, device.ReadRequest{Queries: []format.Query{{Kind: format.Ping}}, Late: true})
+	cancel()
+	if errors.Is(err, ErrNoAnswer) {
+		return fmt.Errorf("%w: too few nodes answer to say what has expired; purge again once they do", ErrUnswept)
+	}
+	if err != nil {
+		return err
+	}
+	if late, isDone := c.device.Cluster().AwaitSweeps(ctx, now.Size, cutsLogs, end); !isDone {
+		return fmt.Errorf("%w: %s; purge again after the next rounds of garbage collection (see docs/space.md)", ErrUnswept, strings.Join(late, "; "))
+	}
+	return nil
 }

@@ -2,13 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/inquiry"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -27,7 +26,6 @@ type BlockCount struct {
 	Zoned    bool
 	ZoneRisk string
 
-	leaving  []format.NodeID
 	versions []wire.ShortHash // sorted
 }
 
@@ -42,15 +40,15 @@ func (c *Client) CountBlocks(ctx context.Context) (*BlockCount, error) {
 	if err := c.checkAdmin(ctx); err != nil {
 		return nil, fail("count", "blocks", err)
 	}
-	for {
-		count, err := c.countBlocks(ctx, c.Nodes(ctx), false)
-		if err == nil {
-			return count, nil
-		}
-		if !pause(ctx, time.Second) {
-			return nil, fail("count", "blocks", because(ErrNoAnswer, "%v", err))
-		}
+	count, err := c.device.Cluster().CountBlocks(ctx)
+	if err != nil {
+		return nil, fail("count", "blocks", because(ErrNoAnswer, "%v", err))
 	}
+	return publicCount(count), nil
+}
+
+func publicCount(n *inquiry.Count) *BlockCount {
+	return &BlockCount{Short: n.Short, Lost: n.Lost, LostVersions: len(n.LostVersions), Absent: n.Absent, Zoned: n.Zoned, ZoneRisk: n.ZoneRisk, versions: n.LostVersions}
 }
 
 func (c *Client) checkAdmin(ctx context.Context) error {
@@ -63,45 +61,6 @@ func (c *Client) checkAdmin(ctx context.Context) error {
 		return because(ErrPermission, "only an administrator can do that")
 	}
 	return nil
-}
-
-// countBlocks asks the leader, whose count then shows in its status too.
-func (c *Client) countBlocks(ctx context.Context, statuses []NodeStatus, fence bool) (*BlockCount, error) {
-	at := slices.IndexFunc(statuses, func(n NodeStatus) bool { return n.Ready && n.Leader })
-	if at < 0 {
-		at = slices.IndexFunc(statuses, func(n NodeStatus) bool { return n.Ready })
-	}
-	nodes := c.nodes()
-	i := slices.IndexFunc(nodes, func(n format.Node) bool { return at >= 0 && n.ID == statuses[at].ID })
-	if i < 0 {
-		return nil, errors.New("no node is ready to count the blocks")
-	}
-	answer, err := c.device.CountBlocks(ctx, nodes[i], fence)
-	if err != nil {
-		return nil, fmt.Errorf("node %d has not counted the blocks: %w", nodes[i].ID, err)
-	}
-	count := &BlockCount{
-		Short: int(min(answer.Count.Short, 1<<62)), Lost: int(min(answer.Count.Lost, 1<<62)), LostVersions: len(answer.LostVersions),
-		leaving: answer.Count.Leaving, versions: slices.Sorted(slices.Values(answer.LostVersions)),
-	}
-	if zones := answer.Count.Zones; zones != nil {
-		count.Zoned = true
-		count.ZoneRisk = zones.Risk
-	}
-	for _, id := range answer.Count.Absent {
-		count.Absent = append(count.Absent, int(id))
-	}
-	return count, nil
-}
-
-// pause reports whether the time has passed before ctx ended.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // A Removal names a node for [Client.RemoveNode].
@@ -125,9 +84,6 @@ func (e *NotRemovedError) Error() string {
 	return fmt.Sprintf("node %d has not drained: %s", e.Node, e.Reason)
 }
 
-// lossGrace is how long blocks must have been lost before a removal gives up. Their nodes may be restarting.
-const lossGrace = 5 * time.Second
-
 // RemoveNode drains a node, and removes it once every block has been counted on the nodes that stay,
 // or in the object store. A node whose disk works must also have handed over all that it had, and its vote.
 // It fails with a [*NotRemovedError] if blocks are lost, or ctx ends first. For administrators.
@@ -142,8 +98,14 @@ func (c *Client) RemoveNode(ctx context.Context, r Removal) error {
 	if err := c.SetNodeState(ctx, r.Node, Draining); err != nil {
 		return err
 	}
-	if err := c.awaitCounted(ctx, r); err != nil {
-		return err
+	refusal := &NotRemovedError{Node: r.Node}
+	refusal.Reason = c.device.Cluster().AwaitDrained(ctx, r.Node, r.AcceptLost, func(count *inquiry.Count) {
+		if refusal.Count = publicCount(count); r.Counted != nil {
+			r.Counted(refusal.Count)
+		}
+	})
+	if refusal.Reason != "" {
+		return refusal
 	}
 	return c.editAsAdmin(ctx, "remove node", strconv.Itoa(r.Node), func(d *draft) error {
 		if d.Nodes[r.Node].State == format.NodeActive { // blocks have been moving back to it
@@ -152,51 +114,4 @@ func (c *Client) RemoveNode(ctx context.Context, r Removal) error {
 		d.Nodes[r.Node].State = format.NodeRemoved
 		return nil
 	})
-}
-
-func (c *Client) awaitCounted(ctx context.Context, r Removal) error {
-	refusal := &NotRemovedError{Node: r.Node, Reason: "the blocks have yet to be counted"}
-	var lostSince time.Time
-	for rest := time.Duration(0); pause(ctx, rest); {
-		rest = 250 * time.Millisecond
-		statuses := c.Nodes(ctx)
-		i := slices.IndexFunc(statuses, func(n NodeStatus) bool { return int(n.ID) == r.Node && n.Up && !n.CannotDrain })
-		isUp := i >= 0
-		if isUp && !statuses[i].Drained {
-			refusal.Reason = "it has yet to hand over its blocks or its vote"
-			continue
-		}
-		began := time.Now()
-		count, err := c.countBlocks(ctx, statuses, !isUp)
-		if err != nil {
-			if ctx.Err() == nil {
-				refusal.Reason = err.Error()
-			}
-			continue
-		}
-		rest = max(rest, time.Since(began)/2) // repair draws on the same budget
-		refusal.Count = count
-		if r.Counted != nil {
-			r.Counted(count)
-		}
-		if count.Lost <= r.AcceptLost {
-			lostSince = time.Time{}
-		} else if lostSince.IsZero() {
-			lostSince = time.Now()
-		}
-		switch {
-		case !lostSince.IsZero():
-			refusal.Reason = fmt.Sprintf("no node that answers has %d of the blocks", count.Lost)
-			if time.Since(lostSince) > lossGrace {
-				return refusal
-			}
-		case count.Short > 0:
-			refusal.Reason = fmt.Sprintf("the nodes that stay have too few copies of %d of the blocks", count.Short)
-		case !slices.Contains(count.leaving, format.NodeID(r.Node)):
-			refusal.Reason = "the node that counted does not know it as draining"
-		default:
-			return nil
-		}
-	}
-	return refusal
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/task/usage"
 )
 
 var errNoRootKeys = because(ErrInvalid, `the file system needs root keys first: run "forkguard root init"`)
@@ -39,7 +40,7 @@ func (c *Client) ChangeQuotas(ctx context.Context, change func(limit *Usage), su
 	if err != nil || len(uncounted) == 0 {
 		return err
 	}
-	if err := c.countBases(ctx, uncounted); err != nil {
+	if err := usage.CountBases(ctx, taskClient{c}, uncounted); err != nil {
 		return fail("count for quota", what, err)
 	}
 	return c.editAsAdmin(ctx, "set quota", what, func(d *draft) error {
@@ -143,41 +144,4 @@ func (d *draft) putQuotas(wanted []format.Quota, change func(*Usage)) (uncounted
 
 func limitOf(q *format.Quota) Usage {
 	return publicUsage(format.Usage{Bytes: format.AmountOf(q.MaxBytes), Files: format.AmountOf(q.MaxFiles)})
-}
-
-// countBases sets the Base of quotas that are in force. That is what a quota counts
-// in some state less its counter in the same state, so later updates do not matter.
-func (c *Client) countBases(ctx context.Context, quotas []format.Quota) error {
-	view, err := c.View(ctx)
-	if err != nil {
-		return err
-	}
-	var ids []format.QuotaID
-	for _, q := range quotas {
-		ids = append(ids, q.ID)
-	}
-	counters, _, err := view.quotaCounters(ctx, nil, ids)
-	if err != nil {
-		return err
-	}
-	var whole *treeCount
-	for i := range quotas {
-		q := &quotas[i]
-		count := whole
-		if count == nil || len(q.Path) > 0 {
-			count = view.newCount()
-			if err := count.addTree(ctx, view, q.Path); err != nil {
-				return err
-			}
-		}
-		if len(q.Path) == 0 {
-			whole = count
-		}
-		used := count.total
-		if q.OfUser {
-			used = count.byUser[q.User]
-		}
-		q.Base = new(used.Minus(counters[i]))
-	}
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/inquiry"
 	"forkguard.dev/forkguard/internal/device/meter"
 )
 
@@ -33,10 +34,10 @@ func (c *Client) Stats() *Stats { return c.device.Stats() }
 func Signatures() (made, checked uint64) { return format.SignatureCounts() }
 
 // NodeStatus is what a node says of itself. Nothing proves it.
-type NodeStatus = device.NodeStatus
+type NodeStatus = inquiry.NodeStatus
 
 // Nodes asks every node how it is.
-func (c *Client) Nodes(ctx context.Context) []NodeStatus { return c.device.Nodes(ctx) }
+func (c *Client) Nodes(ctx context.Context) []NodeStatus { return c.device.Cluster().Statuses(ctx) }
 
 // Traffic returns the bytes on all of this client's sockets, and how many of
 // them, both ways, were for updates.

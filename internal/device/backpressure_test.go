@@ -38,7 +38,7 @@ func TestADeviceLeavesANodeThatAsksForALongPause(t *testing.T) {
 	s := newStage(t)
 	fx.Must(s.wait(s.submit(fx.Write("f", 1))))
 	node := team.Policy.Nodes[0]
-	conn := fx.Must(s.bob.dialNode(s.ctx, node, wire.Archive))
+	conn := fx.Must(s.bob.Cluster().Dial(s.ctx, node))
 	defer conn.Close()
 	s.locked(func(d *Device) {
 		d.session.conn = conn

@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device/pace"
+	"forkguard.dev/forkguard/internal/device/trail"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -41,7 +42,7 @@ type core struct {
 	fatal    error         // an alarm, or ErrClosed
 	changed  chan struct{} // closed when something that callers wait for happens
 
-	trail trailWriter
+	trail trail.Writer
 
 	unrecorded bool      // the memory has moved since the journal's last entry
 	unsynced   time.Time // when the journal was first left unsynced, or zero
@@ -69,7 +70,7 @@ type core struct {
 
 func newDevice(config Config) *Device {
 	c := &core{config: config, starting: make(semaphore, 1), policyNews: make(chan struct{}, 1)}
-	c.trail = trailWriter{dir: config.Dir}
+	c.trail = trail.Writer{Dir: config.Dir}
 	c.session = session{core: c}
 	c.reader = reader{core: c, reads: map[uint64]*readCall{}, readSlots: pace.Window{Least: 4, Most: wire.MaxReads / 4}}
 	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1), admission: pace.Window{Least: 1, Most: wire.MaxWindow}}

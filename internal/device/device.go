@@ -19,6 +19,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device/meter"
+	"forkguard.dev/forkguard/internal/device/trail"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -113,7 +114,8 @@ func Open(c Config) (*Device, error) {
 	d := newDevice(c)
 	d.verifier = verify.Client{
 		Key: c.Key, Job: c.Job, NoVouches: c.NoVouches, Async: runInBackground, IsSuccessor: c.isSuccessor,
-		InvitedNodes: c.Nodes, InviterDates: c.InviterDates, LearnedCharter: readCharter(c.Dir, c.Charter), KeptTrails: d.keptTrails,
+		InvitedNodes: c.Nodes, InviterDates: c.InviterDates, LearnedCharter: readCharter(c.Dir, c.Charter),
+		KeptTrails: func(yield func(verify.Trail) bool) { trail.Read(c.Dir, yield) },
 	}
 	d.instance = nonce()
 	d.evidence.datedEpochs = readSightings(c.Dir)
@@ -343,7 +345,7 @@ func (d *Device) Close(ctx context.Context) error {
 	d.halt(ErrClosed)
 	d.timer.Stop()
 	d.evidence.saveVouches()
-	d.trail.close()
+	d.trail.Close()
 	d.mu.Unlock()
 	d.stop()
 	d.history.archive.drop(nil)

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/trail"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
@@ -169,7 +170,7 @@ func takeOverChosen(dir string) error {
 			names = append(names, file.Name())
 		}
 	}
-	names = append(names, trailFile, amendmentsFile, journalFile)
+	names = append(names, trail.File, amendmentsFile, journalFile)
 	if err := moveFiles(chosen, dir, names...); err != nil {
 		return err
 	}

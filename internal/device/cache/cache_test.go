@@ -49,14 +49,15 @@ func TestDiskIsBoundedAcrossProcesses(t *testing.T) {
 }
 
 func TestADamagedFileIsAMiss(t *testing.T) {
-	c := New(t.TempDir(), 0, 1<<20)
+	dir := t.TempDir()
+	c := New(dir, 0, 1<<20)
 	h, b := block(1)
 	c.Put(h, b)
 	c.Close()
 	if !holds(c, 1) {
 		t.Fatal("not kept")
 	}
-	os.WriteFile(c.disk.path(h), b[1:], 0o600)
+	os.WriteFile(filepath.Join(dir, h.String()), b[1:], 0o600)
 	if got := c.Get(h); got != nil {
 		t.Errorf("got %d bytes", len(got))
 	}
@@ -64,7 +65,8 @@ func TestADamagedFileIsAMiss(t *testing.T) {
 
 func TestTheTimesOfFilesKeepTheOrderOfTheirWriting(t *testing.T) {
 	const count = 50
-	c := New(t.TempDir(), 0, count*size)
+	dir := t.TempDir()
+	c := New(dir, 0, count*size)
 	var hashes []format.Hash
 	var blocks [][]byte
 	for n := range byte(count) {
@@ -78,7 +80,7 @@ func TestTheTimesOfFilesKeepTheOrderOfTheirWriting(t *testing.T) {
 	c.Close()
 	var last time.Time
 	for i, h := range hashes {
-		info, err := os.Stat(c.disk.path(h))
+		info, err := os.Stat(filepath.Join(dir, h.String()))
 		if err != nil {
 			t.Fatal(err)
 		}

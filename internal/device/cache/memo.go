@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/cache/lru"
 )
 
 // A memo is verified data that is kept under a key of the caller's, which must determine it for ever
@@ -29,7 +30,7 @@ func (c *Cache) Memo(key format.Hash) []byte {
 	if c.memos == nil {
 		return nil
 	}
-	file := c.memos.read(key, func(file []byte) bool {
+	file := read(c.memos, key, func(file []byte) bool {
 		return len(file) >= sha256.Size && bytes.Equal(file[:sha256.Size], memoSum(key, file[sha256.Size:]))
 	})
 	if file == nil {
@@ -41,9 +42,9 @@ func (c *Cache) Memo(key format.Hash) []byte {
 // PutMemo writes to the disk, if there is room, but does not sync.
 func (c *Cache) PutMemo(key format.Hash, data []byte) {
 	cost := max(int64(len(data)), minMemoCost)
-	if c.memos != nil && cost <= c.memos.files.limit {
+	if c.memos != nil {
 		c.writingMemo.Lock()
 		defer c.writingMemo.Unlock()
-		c.memos.store(item{key, cost, append(memoSum(key, data), data...)})
+		c.memos.Store(lru.Item{Hash: key, Cost: cost, Block: append(memoSum(key, data), data...)})
 	}
 }

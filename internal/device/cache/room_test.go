@@ -17,7 +17,7 @@ func TestTheCacheGivesWayOnASmallDisk(t *testing.T) {
 	}
 	others := 0
 	c := New(dir, 0, 1<<30)
-	c.disk.space = func(string) (free, size int64) {
+	c.disk.Space = func(string) (free, size int64) {
 		return int64(diskBlocks-others-kept()) * blockSize, diskBlocks * blockSize
 	}
 	var newest format.Hash
@@ -25,7 +25,7 @@ func TestTheCacheGivesWayOnASmallDisk(t *testing.T) {
 		block := bytes.Repeat([]byte{byte(i)}, blockSize)
 		newest = format.BlockHash(block)
 		c.Put(newest, block)
-		c.disk.writing.Wait()
+		c.disk.Flush()
 	}
 	for i := range 30 {
 		put(i)

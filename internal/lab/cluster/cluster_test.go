@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/inquiry"
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 )
@@ -33,7 +33,7 @@ func TestALeaderThatIsNotHeardIsReplaced(t *testing.T) {
 				leader, err = c.Leader(ctx)
 				must(cmp.Or(err, ctx.Err()))
 			}
-			_, err = device.AskNode(ctx, c.Addr(old)) // clients still reach it
+			_, err = inquiry.AskNode(ctx, c.Addr(old)) // clients still reach it
 			must(err)
 			must(c.Heal(ctx))
 			must(c.Wait(ctx))

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/inquiry"
 )
 
 // Wait returns when every node is ready, except those that are paused or cut
@@ -58,12 +58,12 @@ func (c *Cluster) sound() []int {
 }
 
 // ask returns what each node says of itself, or the zero status.
-func (c *Cluster) ask(ctx context.Context) []device.NodeStatus {
+func (c *Cluster) ask(ctx context.Context) []inquiry.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	statuses := make([]device.NodeStatus, c.Nodes())
+	statuses := make([]inquiry.NodeStatus, c.Nodes())
 	each(c.sound(), func(n int) error {
-		if s, err := device.AskNode(ctx, c.Addr(n)); err == nil {
+		if s, err := inquiry.AskNode(ctx, c.Addr(n)); err == nil {
 			statuses[n] = s
 		}
 		return nil

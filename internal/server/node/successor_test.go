@@ -16,7 +16,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/inquiry"
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
@@ -239,7 +239,7 @@ func TestANodeDoesNotResumeWhileItCatchesUp(t *testing.T) {
 	if r.strandedBehind() != nil {
 		t.Error("the node would make a second ledger")
 	}
-	status := fx.Must(device.AskNode(p.ctx, p.configs[0].Listener.Addr().String()))
+	status := fx.Must(inquiry.AskNode(p.ctx, p.configs[0].Listener.Addr().String()))
 	if status.Ready || !strings.Contains(status.Trouble, "catching up") {
 		t.Errorf("the node says %+v", status)
 	}

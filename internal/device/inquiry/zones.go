@@ -1,4 +1,4 @@
-package device
+package inquiry
 
 import (
 	"context"
@@ -9,8 +9,8 @@ import (
 
 // WaiveZones has the nodes answer this device's saves though only one failure zone has them, from a second after the call
 // until ctx ends. It is for an administrator who is dropping the zones, and whose amendment may be behind such a save.
-func (d *Device) WaiveZones(ctx context.Context) {
-	for _, n := range d.nodes() {
+func (c Cluster) WaiveZones(ctx context.Context) {
+	for _, n := range c.Nodes() {
 		go func() {
 			const every = time.Second
 			for tick := time.Tick(every); ; {
@@ -19,7 +19,7 @@ func (d *Device) WaiveZones(ctx context.Context) {
 				case <-ctx.Done():
 					return
 				}
-				if conn, err := d.config.Endpoint.DialWithin(ctx, 2*every, n.Addr, n.Key, wire.Archive); err == nil {
+				if conn, err := c.Endpoint.DialWithin(ctx, 2*every, n.Addr, n.Key, wire.Archive); err == nil {
 					caller := wire.NewRPCClient(conn)
 					caller.Call(ctx, wire.CallWaiveZones, nil, nil) // if it fails, the amendment goes on waiting
 					caller.Close()

@@ -1,4 +1,4 @@
-package device
+package trail
 
 import (
 	"os"
@@ -12,15 +12,16 @@ import (
 
 // A walker leaves a trail through a made-up history.
 type walker struct {
-	*core
-	t      *testing.T
-	branch byte
+	verifier verify.Client
+	trail    Writer
+	t        *testing.T
+	branch   byte
 }
 
 func newWalker(t *testing.T) *walker {
-	w := &walker{core: newDevice(Config{Dir: t.TempDir()}).core, t: t}
-	w.verifier = verify.Client{Key: fx.Key("walker"), KeptTrails: w.keptTrails}
-	t.Cleanup(w.trail.close)
+	w := &walker{trail: Writer{Dir: t.TempDir()}, t: t}
+	w.verifier = verify.Client{Key: fx.Key("walker"), KeptTrails: func(yield func(verify.Trail) bool) { Read(w.trail.Dir, yield) }}
+	t.Cleanup(w.trail.Close)
 	return w
 }
 
@@ -34,14 +35,14 @@ func (w *walker) walk(epochs int) format.Head {
 		history.Append(&h)
 		parts = append(parts, verify.Subtree{Root: h.Leaf()})
 	}
-	if err := w.trail.add(&from, parts); err != nil {
+	if err := w.trail.Add(&from, parts); err != nil {
 		w.t.Fatal(err)
 	}
 	return history.Head()
 }
 
 func (w *walker) restart() {
-	w.trail.close()
+	w.trail.Close()
 }
 
 func (w *walker) shows(h format.Head) bool {
@@ -55,7 +56,7 @@ func TestATrailOutlastsAKillThatLeftItAheadOfTheJournal(t *testing.T) {
 	w.walk(100)
 	journaled := w.verifier.Head
 	lost := w.walk(2000)
-	path := filepath.Join(w.config.Dir, trailFile)
+	path := filepath.Join(w.trail.Dir, File)
 	if err := os.Truncate(path, fx.Must(os.Stat(path)).Size()-5); err != nil {
 		t.Fatal(err)
 	}

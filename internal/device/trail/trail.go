@@ -1,4 +1,5 @@
-package device
+// Package trail keeps the hashes of the epochs that a device has passed, by which its note can show a fork to a colleague who is behind.
+package trail
 
 import (
 	"os"
@@ -14,8 +15,8 @@ import (
 // The files are never synced, and package verify believes nothing in them that does not hash to the device's head.
 // A write that fails, or that a power cut undoes, costs the trail up to there, and nothing else.
 const (
-	trailFile    = "trail"
-	oldTrailFile = "trail.old"
+	File    = "trail"
+	oldFile = "trail.old"
 
 	cellSize = 1 + len(format.Hash{})
 	runStart = 0xff
@@ -25,30 +26,23 @@ const (
 	fileCells = 1 << 17
 )
 
-// keepTrail is called before the journal has the new head, so a kill leaves no hole. The mutex is held.
-func (d *core) keepTrail(from *format.Checkpoint, parts []verify.Subtree) {
-	if err := d.trail.add(from, parts); err != nil {
-		d.config.Logger.Debug("cannot keep the trail", "error", err)
-	}
-}
-
 // A process may have thousands of devices, and few descriptors. So only this many trails keep their files
 // open. The others open them for each write, which adds about 1% to the CPU that an operation takes.
 const maxOpenTrails = 1024
 
 var openTrails = make(chan struct{}, maxOpenTrails)
 
-// A trailWriter is guarded by the device's mutex.
-type trailWriter struct {
-	dir   string
+// A Writer adds to the files in a folder. It is not safe for concurrent use.
+type Writer struct {
+	Dir   string
 	file  *os.File       // if it is kept open
 	path  string         // of the file, once the next two are known
 	cells int            // in the file
 	last  verify.Subtree // its last cell
 }
 
-// add appends the parts that follow a head.
-func (w *trailWriter) add(head *format.Checkpoint, parts []verify.Subtree) error {
+// Add appends the parts that follow a head.
+func (w *Writer) Add(head *format.Checkpoint, parts []verify.Subtree) error {
 	if len(parts) == 0 {
 		return nil
 	}
@@ -74,7 +68,7 @@ func (w *trailWriter) add(head *format.Checkpoint, parts []verify.Subtree) error
 	return nil
 }
 
-func (w *trailWriter) writeAt(data []byte, offset int64) error {
+func (w *Writer) writeAt(data []byte, offset int64) error {
 	if w.file != nil {
 		_, err := w.file.WriteAt(data, offset)
 		return err
@@ -83,7 +77,7 @@ func (w *trailWriter) writeAt(data []byte, offset int64) error {
 }
 
 // makeRoom leaves a file that is not full.
-func (w *trailWriter) makeRoom() error {
+func (w *Writer) makeRoom() error {
 	if w.path == "" {
 		if err := w.findEnd(); err != nil {
 			return err
@@ -92,16 +86,16 @@ func (w *trailWriter) makeRoom() error {
 	if w.cells < fileCells {
 		return nil
 	}
-	w.close()
-	if err := os.Rename(filepath.Join(w.dir, trailFile), filepath.Join(w.dir, oldTrailFile)); err != nil {
+	w.Close()
+	if err := os.Rename(filepath.Join(w.Dir, File), filepath.Join(w.Dir, oldFile)); err != nil {
 		return err
 	}
 	return w.findEnd()
 }
 
 // findEnd creates the file if there is none.
-func (w *trailWriter) findEnd() error {
-	file, err := os.OpenFile(filepath.Join(w.dir, trailFile), os.O_RDWR|os.O_CREATE, 0o600)
+func (w *Writer) findEnd() error {
+	file, err := os.OpenFile(filepath.Join(w.Dir, File), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -110,7 +104,7 @@ func (w *trailWriter) findEnd() error {
 		file.Close()
 		return err
 	}
-	*w = trailWriter{dir: w.dir, path: file.Name(), cells: int(info.Size()) / cellSize}
+	*w = Writer{Dir: w.Dir, path: file.Name(), cells: int(info.Size()) / cellSize}
 	last := make([]byte, cellSize)
 	if _, err := file.ReadAt(last, int64((w.cells-1)*cellSize)); err == nil {
 		w.last = cellAt(last)
@@ -124,12 +118,13 @@ func (w *trailWriter) findEnd() error {
 	}
 }
 
-func (w *trailWriter) close() {
+// Close leaves w ready for more.
+func (w *Writer) Close() {
 	if w.file != nil {
 		w.file.Close()
 		<-openTrails
 	}
-	*w = trailWriter{dir: w.dir}
+	*w = Writer{Dir: w.Dir}
 }
 
 func appendCell(data []byte, s verify.Subtree) []byte {
@@ -165,10 +160,10 @@ func parseRun(data []byte) (run verify.Trail, ok bool) {
 	return run, true
 }
 
-// keptTrails yields the runs in a home, newest first. It needs no mutex.
-func (d *core) keptTrails(yield func(verify.Trail) bool) {
-	for _, name := range []string{trailFile, oldTrailFile} {
-		data, _ := os.ReadFile(filepath.Join(d.config.Dir, name)) // what cannot be read shows nothing
+// Read yields the runs in a folder, newest first. A Writer may be at work there.
+func Read(dir string, yield func(verify.Trail) bool) {
+	for _, name := range []string{File, oldFile} {
+		data, _ := os.ReadFile(filepath.Join(dir, name)) // what cannot be read shows nothing
 		end := len(data) - len(data)%cellSize
 		for at := end - cellSize; at >= 0; at -= cellSize {
 			if data[at] != runStart {

@@ -1,4 +1,4 @@
-package device
+package trail
 
 import (
 	"os"
@@ -17,7 +17,7 @@ func TestOnlySoManyTrailsHoldADescriptor(t *testing.T) {
 	}
 	open := 0
 	for _, link := range fx.Must(filepath.Glob("/proc/self/fd/*")) {
-		if target, _ := os.Readlink(link); strings.HasPrefix(target, filepath.Dir(last.config.Dir)) {
+		if target, _ := os.Readlink(link); strings.HasPrefix(target, filepath.Dir(last.trail.Dir)) {
 			open++
 		}
 	}

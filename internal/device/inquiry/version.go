@@ -1,4 +1,4 @@
-package device
+package inquiry
 
 import (
 	"context"
@@ -11,9 +11,9 @@ import (
 	"forkguard.dev/forkguard/internal/sys/release"
 )
 
-// askVersion returns the release that a node says it runs, if it says, and
+// AskVersion returns the release that a node says it runs, if it says, and
 // which side to upgrade if that has another protocol.
-func askVersion(ctx context.Context, from *wire.Endpoint, node format.Node, limit time.Duration) (name, advice string) {
+func AskVersion(ctx context.Context, from *wire.Endpoint, node format.Node, limit time.Duration) (name, advice string) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	conn, err := from.Dial(ctx, node.Addr, node.Key, wire.Versions)
