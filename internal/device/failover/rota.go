@@ -39,8 +39,8 @@ type Candidate struct {
 
 // Candidates returns the nodes to dial, in order, after some sessions in a row have failed, and some of those with a lie or a denial.
 // The first to answer wins, which may pass over an honest node. So a device that has been lied to or denied, or keeps failing, gives each its turn.
-func (r *Rota) Candidates(nodes []format.Node, failures, rebuffs int) []Candidate {
-	mayPassOver := failures > 0 && failures < len(nodes) && rebuffs == 0
+func (r *Rota) Candidates(nodes []format.Node, failures, lies, denials int) []Candidate {
+	mayPassOver := failures > 0 && failures < len(nodes) && lies+denials == 0
 	if !mayPassOver {
 		return []Candidate{{Node: r.NodeAt(nodes, r.Turn)}}
 	}

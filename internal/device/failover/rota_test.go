@@ -25,17 +25,18 @@ func nineInThreeZones() []format.Node {
 
 func TestWhichNodesADeviceDialsTogether(t *testing.T) {
 	for name, c := range map[string]struct {
-		failures, rebuffs int
-		want              []format.NodeID
+		failures, lies, denials int
+		want                    []format.NodeID
 	}{
-		"at first":                {0, 0, []format.NodeID{3}},
-		"other zones first":       {1, 0, []format.NodeID{3, 4, 6, 7, 5, 8}},
-		"after a lie or a denial": {1, 1, []format.NodeID{3}},
-		"after a whole round":     {9, 0, []format.NodeID{3}},
+		"at first":            {0, 0, 0, []format.NodeID{3}},
+		"other zones first":   {1, 0, 0, []format.NodeID{3, 4, 6, 7, 5, 8}},
+		"after a lie":         {1, 1, 0, []format.NodeID{3}},
+		"after a denial":      {1, 0, 1, []format.NodeID{3}},
+		"after a whole round": {9, 0, 0, []format.NodeID{3}},
 	} {
 		rota := Rota{Turn: 3, order: []int{0, 1, 2, 3, 4, 5, 6, 7, 8}}
 		var got []format.NodeID
-		for _, n := range rota.Candidates(nineInThreeZones(), c.failures, c.rebuffs) {
+		for _, n := range rota.Candidates(nineInThreeZones(), c.failures, c.lies, c.denials) {
 			got = append(got, n.ID)
 		}
 		if !slices.Equal(got, c.want) {
@@ -56,7 +57,7 @@ func TestSilentNodesDoNotEachCostATimeout(t *testing.T) {
 		dial := func(ctx context.Context, n format.Node) (*wire.Conn, error) {
 			return endpoint.DialWithin(ctx, SilentFor, n.Addr, n.Key, wire.Session)
 		}
-		candidates := new(Rota).Candidates(nineInThreeZones(), 1, 0)
+		candidates := new(Rota).Candidates(nineInThreeZones(), 1, 0, 0)
 		go func() { failure <- DialFirst(t.Context(), new(sync.WaitGroup), candidates, SilentFor, dial).Err }()
 		time.Sleep(SilentFor - 1)
 		if dials.Load() != maxDials {
