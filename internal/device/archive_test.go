@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/archive"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -28,7 +29,7 @@ func TestACallIsRepeatedOnlyIfItsNodeFallsSilent(t *testing.T) {
 				delay(s, c)
 			}
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeouts/2*callTimeout)
+		ctx, cancel := context.WithTimeout(s.ctx, archive.HeartbeatTimeouts/2*callTimeout)
 		_, err := s.bob.history.consistencyProof(ctx, 1, s.History.Head(1))
 		if cancel(); err != nil || calls.Load() != want || s.bob.session.badAnswers > 0 {
 			t.Errorf("%d calls and not %d: %v", calls.Load(), want, err)
@@ -40,9 +41,7 @@ func TestANodeCannotHoldACallForEverWithBeats(t *testing.T) {
 	s := newStage(t)
 	s.delay = func(c *wire.Conn) { beat(c, time.Hour) }
 	caller := fx.Must(s.bob.history.dialArchive(s.ctx, 0, callTimeout))
-	ctx, cancel := s.bob.history.archive.callContext(s.ctx, caller, 100*time.Millisecond)
-	defer cancel()
-	if caller.Call(ctx, wire.CallGrants, nil, nil); s.ctx.Err() != nil {
+	if s.bob.history.archive.Ask(s.ctx, caller, 100*time.Millisecond, wire.CallGrants, nil, nil); s.ctx.Err() != nil {
 		t.Error("it did")
 	}
 }
@@ -54,7 +53,7 @@ func TestADeviceHangsUpOnceItHasItsKeys(t *testing.T) {
 	fx.Must(s.bob.Grants(s.ctx, func([]format.Grant) bool { return true }))
 	select {
 	case <-(<-conns).Context().Done():
-	case <-time.After(archiveIdle):
+	case <-time.After(archive.IdleFor):
 		t.Error("the connection stays")
 	}
 }
@@ -64,7 +63,7 @@ func TestFetchingKeysCutsNoOtherCallShort(t *testing.T) {
 	s.delay = func(c *wire.Conn) {
 		if calls.Add(1) == 1 {
 			s.bob.Grants(s.ctx, func([]format.Grant) bool { return true })
-			beat(c, 3*idleAfterGrants)
+			beat(c, 3*archive.IdleAfterGrants)
 		}
 	}
 	if _, err := s.bob.history.consistencyProof(s.ctx, 1, s.History.Head(1)); err != nil || calls.Load() != 2 {

@@ -81,7 +81,7 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 		a.end = goal.Size()
 	}
 	asker := d.archiveOnlyTwin()
-	defer asker.history.archive.drop(nil)
+	defer asker.history.archive.Drop(nil)
 	lie, err := a.replay(ctx, asker, &goal, renew, progress)
 	if errors.Is(err, ErrLostHistory) { // which would say that the goal has been reached
 		err = fmt.Errorf("%v, and show no state after it", err)
@@ -148,10 +148,8 @@ func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoi
 
 // askNextNode makes an asker's next call go to another node.
 func (hi *history) askNextNode() {
-	hi.archive.drop(nil)
-	hi.archive.mu.Lock()
-	last := hi.archive.node
-	hi.archive.mu.Unlock()
+	hi.archive.Drop(nil)
+	last := hi.archive.Turn()
 	hi.mu.Lock()
 	defer hi.mu.Unlock()
 	hi.session.rota.Turn = last + 1

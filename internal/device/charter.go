@@ -58,8 +58,8 @@ func (d *Device) learnCharter(h *format.Charter) error {
 // that it shows a charter that lists its key, and is later than theirs. It works under an alarm.
 func (d *Device) AmendmentsAsBearer(ctx context.Context, h *format.Charter) ([]format.Amendment, error) {
 	asker := d.archiveOnlyTwin()
-	asker.history.archive.credential = h
-	defer asker.history.archive.drop(nil)
+	asker.history.archive.Credential = h
+	defer asker.history.archive.Drop(nil)
 	return asker.history.latestAmendments(ctx)
 }
 
@@ -90,8 +90,8 @@ func (d *Device) SubmitAsBearer(ctx context.Context, a *format.Amendment, grants
 	s.Declares = true
 	s.Signature = d.config.Key.Sign(format.StructureClaim(d.config.FS, s.Hash()))
 	asker := d.archiveOnlyTwin()
-	asker.history.archive.credential = a.Charter
-	defer asker.history.archive.drop(nil)
+	asker.history.archive.Credential = a.Charter
+	defer asker.history.archive.Drop(nil)
 	outcome, err := callArchive(ctx, &asker.history, wire.CallEnrol, &wire.Request{Structure: s, Grants: grants}, func(*wire.Enrolment) error { return nil })
 	if err == nil && outcome.Refusal != "" {
 		err = fmt.Errorf("%w: a node says %q", state.ErrStaleAmendment, outcome.Refusal)

@@ -348,7 +348,7 @@ func (d *Device) Close(ctx context.Context) error {
 	d.trail.Close()
 	d.mu.Unlock()
 	d.stop()
-	d.history.archive.drop(nil)
+	d.history.archive.Drop(nil)
 	d.running.Wait()
 	if wasOpen {
 		d.spots.savePicks()

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/archive"
 	"forkguard.dev/forkguard/internal/device/failover"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -18,7 +20,10 @@ import (
 type history struct {
 	*core
 
-	archive archive
+	archive archive.Line
+
+	recalling   sync.Mutex
+	oldPolicies []*state.Policy // the last few that reads of the past needed; guarded by recalling
 }
 
 // The sizes that these methods take must be covered by the accepted head.

@@ -23,9 +23,7 @@ const (
 	listAhead = 256
 	pageAfter = 3
 	pageEvery = 16
-	// Once a lease has missed in walkAfter directories, somebody is walking the tree, and
-	// each such miss also lists a few of the directories beside its own.
-	walkAfter     = 3
+	// While somebody is walking the tree, such a first miss also lists a few of the directories beside its own.
 	siblingsAhead = 7
 	listSibling   = 64
 	maxMisses     = 4096 // directories whose misses are counted
@@ -110,8 +108,7 @@ func (ls *leaser) answerFromCache(h *Hold, q *format.Query) *ReadResult {
 // queriesAhead lists a directory that has had its first miss, and perhaps its siblings.
 func (ls *leaser) queriesAhead(h *Hold, dir format.Path) []format.Query {
 	queries := []format.Query{{Kind: format.List, Path: dir, Limit: listAhead}}
-	h.missedDirs++
-	if h.missedDirs < walkAfter || len(dir) == len(h.Path) {
+	if isWalk := h.prefetch.NoteMissedDir(); !isWalk || len(dir) == len(h.Path) {
 		return queries
 	}
 	parent, name := dir[:len(dir)-1], dir[len(dir)-1]
@@ -259,8 +256,7 @@ func (ls *leaser) trimCache() {
 	slices.SortFunc(holds, func(a, b *Hold) int { return int((b.used - a.used) / time.Millisecond) })
 	for _, h := range holds {
 		h.files = merkle.Prune(h.files, &budget)
-		h.trimmed = h.trimmed || budget <= 0
-		h.fetched = nil
+		h.prefetch.NoteTrim(budget <= 0)
 	}
 	ls.retired = merkle.Prune(ls.retired, &budget)
 	ls.cacheBytes = allowed - budget

@@ -36,7 +36,7 @@ func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now
 		return nil, nil, err
 	}
 	asker := d.archiveOnlyTwin()
-	defer asker.history.archive.drop(nil)
+	defer asker.history.archive.Drop(nil)
 	var refused error
 	left := min(len(asker.nodes()), 3) // one node may lag, or hide an amendment
 	_, err = callArchive(ctx, &asker.history, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {

@@ -33,5 +33,5 @@ func (se *session) raceSilentNode(silent *wire.Conn, suspected time.Time, candid
 	}
 	se.standby = dialled
 	se.hangUp()
-	se.history.archive.leave(silent.Peer)
+	se.history.archive.Leave(silent.Peer)
 }

@@ -47,7 +47,7 @@ type Glance struct {
 // Glance signs nothing, and works on a device that has an alarm or is stranded.
 func (d *Device) Glance(ctx context.Context) (*Glance, error) {
 	asker := d.archiveOnlyTwin()
-	defer asker.history.archive.drop(nil)
+	defer asker.history.archive.Drop(nil)
 	amendments, err := asker.history.latestAmendments(ctx)
 	if err != nil {
 		return nil, err

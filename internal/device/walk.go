@@ -3,46 +3,18 @@ package device
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/demand"
 	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
-// A walker is a caller, such as a mount, that reads one name at a time and waits for each. Under
-// a lease, each of its misses brings a subtree along, but for the directories that the cache has.
-// That is a bet, so each lease has a credit of entries, which its use earns back.
-const (
-	firstFetch    = 256 // entries that a new lease asks for before any miss
-	leastFetch    = 64
-	firstCredit   = 2 * format.MaxPage
-	maxCredit     = 4 * format.MaxPage
-	creditPerHit  = 4
-	creditPerMiss = 32
-	// Once a lease has missed in walkAfter directories, a miss also brings the start of those beside its own.
-	maxSiblingsFetched = 64
-)
-
-// leaseWalk is the part of a lease that only walkers use.
-type leaseWalk struct {
-	forWalker bool          // one has asked for it
-	debt      int           // entries fetched ahead, less those earned
-	fetching  []format.Path // directories whose subtrees are on their way
-	// fetched counts the fetches of each directory that have left it incomplete, by Path.Key.
-	fetched map[uint64]int
-	leftOut int  // reads of entries that were active when a partial lease was taken, and are no longer
-	trimmed bool // the tree is too large for the cache, so what is fetched early may be gone before its use
-}
-
-func (h *Hold) credit() int      { return firstCredit - h.debt }
-func (h *Hold) earn(entries int) { h.debt = max(h.debt-entries, firstCredit-maxCredit) }
-
-// awaitsFetch reports whether a fetch under way may bring what is at a path.
-func (h *Hold) awaitsFetch(path format.Path) bool {
-	return !h.ending && slices.ContainsFunc(h.fetching, path.Within)
-}
+// A walker is a caller, such as a mount, that reads one name at a time and waits for each. Under a lease, each of its
+// misses brings more entries along, which demand.Prefetch chooses.
 
 // readWalking answers a walker: from the cache if it can, and otherwise in a way that fills the cache.
 func (ls *leaser) readWalking(ctx context.Context, r ReadRequest) (*ReadResult, error) {
@@ -50,7 +22,7 @@ func (ls *leaser) readWalking(ctx context.Context, r ReadRequest) (*ReadResult, 
 	defer ls.mu.Unlock()
 	q := &r.Queries[0]
 	reading, h := ls.answerWalker(r.Queries)
-	if reading == nil && h != nil && h.awaitsFetch(q.Path) {
+	if reading == nil && h != nil && !h.ending && h.prefetch.Awaits(q.Path) {
 		ended := ls.fetchesEnded
 		if err := ls.await(ctx, func() bool { return ls.fetchesEnded != ended || h.ending }); err != nil {
 			return nil, err
@@ -66,8 +38,12 @@ func (ls *leaser) readWalking(ctx context.Context, r ReadRequest) (*ReadResult, 
 		defer ls.mu.Lock()
 		return ls.reader.readFresh(ctx, r)
 	}
-	h.earn(creditPerMiss)
-	return ls.fetch(ctx, h, r, h.queriesAfterMiss(q))
+	h.prefetch.NoteMiss()
+	ahead := []format.Query{{Kind: format.Subtree, Path: q.Path}}
+	if h.current {
+		ahead = append(ahead, h.prefetch.AfterMiss(h.tree(), h.Path, q)...)
+	}
+	return ls.fetch(ctx, h, r, ahead)
 }
 
 // answerWalker answers from the cache. If it cannot, it returns any lease whose cache lacks the answer.
@@ -105,46 +81,21 @@ func (ls *leaser) answerWalker(queries []format.Query) (*ReadResult, *Hold) {
 		reading.Found = append(reading.Found, dir.Found[0])
 	}
 	h.used = now
-	h.earn(creditPerHit)
+	h.prefetch.NoteHit()
 	return reading, h
 }
 
-// queriesAfterMiss returns what to ask together with a query that h's cache could not answer.
-func (h *Hold) queriesAfterMiss(q *format.Query) []format.Query {
-	queries := []format.Query{{Kind: format.Subtree, Path: q.Path}}
-	if !h.current || h.credit() < leastFetch {
-		return queries
-	}
-	dir, isMissing := h.missingDir(q)
-	if !isMissing || slices.ContainsFunc(h.fetching, func(p format.Path) bool { return slices.Equal(p, dir) }) {
-		return queries
-	}
-	if h.fetched == nil || len(h.fetched) >= maxMisses {
-		h.fetched = map[uint64]int{}
-	}
-	h.fetched[dir.Key()]++
-	limit := min(h.credit(), format.MaxPage)
-	switch {
-	case h.fetched[dir.Key()] == 1:
-		h.missedDirs++
-		queries = append(queries, h.subtreeQuery(dir, limit))
-		mayFitWhole := h.fetched[h.Path.Key()] == 0 && !h.trimmed
-		if rest := min(h.credit()-limit, format.MaxPage); mayFitWhole && rest >= leastFetch {
-			h.fetched[h.Path.Key()]++
-			return append(queries, h.subtreeQuery(h.Path, rest))
-		}
-		return append(queries, h.siblingQueries(dir, h.credit()-limit)...)
-	case len(dir) < len(q.Path): // It is larger than a page.
-		after := q.Path[len(dir)].File()
-		return append(queries, format.Query{Kind: format.List, Path: dir, Limit: uint16(limit), After: &after})
-	}
-	return queries
+// A cachedTree is a lease's demand.Cache.
+type cachedTree struct {
+	files *merkle.Node
+	depth int // of the leased directory
 }
 
-// missingDir returns the first directory in which the cache lacks something that a query needs.
-func (h *Hold) missingDir(q *format.Query) (dir format.Path, found bool) {
+func (h *Hold) tree() cachedTree { return cachedTree{h.files, len(h.Path)} }
+
+func (t cachedTree) MissingDir(q *format.Query) (dir format.Path, found bool) {
 	var w merkle.Walk
-	trie := h.files
+	trie := t.files
 	for i, name := range q.Path {
 		leaf := w.Get(trie, name.File())
 		if leaf == nil {
@@ -154,77 +105,48 @@ func (h *Hold) missingDir(q *format.Query) (dir format.Path, found bool) {
 			w.Value(leaf)
 		}
 		if leaf == nil || w.Err() != nil {
-			return q.Path[:i], w.Err() != nil && i >= len(h.Path)
+			return q.Path[:i], w.Err() != nil && i >= t.depth
 		}
 		trie = leaf.Children()
 	}
 	return q.Path, q.Kind == format.List && q.After == nil
 }
 
-// cachedTrie returns a directory's trie in any version that h keeps, or nil.
-func (h *Hold) cachedTrie(dir format.Path) *merkle.Node {
-	n := merkle.Older(h.files, dir)
+func (t cachedTree) WholeDirs(dir format.Path) (starts []uint64) {
+	for _, hash := range merkle.WholeDirs(t.trie(dir), format.MaxKnown) {
+		starts = append(starts, format.HashStart(hash))
+	}
+	return starts
+}
+
+func (t cachedTree) UnknownDirs(dir format.Path) iter.Seq[format.Tag] {
+	return func(yield func(format.Tag) bool) {
+		new(merkle.Walk).Range(t.trie(dir), nil, func(leaf *merkle.Node, _ []byte) bool {
+			inside := leaf.Children()
+			return leaf.IsDir() && (inside == nil || !inside.IsStub() || yield(leaf.Tag()))
+		})
+	}
+}
+
+// trie returns a directory's in any version that is kept, or nil.
+func (t cachedTree) trie(dir format.Path) *merkle.Node {
+	n := merkle.Older(t.files, dir)
 	if len(dir) == 0 || n == nil {
 		return n
 	}
 	return n.Children()
 }
 
-func (h *Hold) subtreeQuery(dir format.Path, limit int) format.Query {
-	q := format.Query{Kind: format.Subtree, Path: dir, Limit: uint16(limit)}
-	for _, hash := range merkle.WholeDirs(h.cachedTrie(dir), format.MaxKnown) {
-		q.Known = append(q.Known, format.HashStart(hash))
-	}
-	return q
-}
-
-// siblingQueries asks for up to so many entries of the unknown directories beside one.
-func (h *Hold) siblingQueries(dir format.Path, entries int) (queries []format.Query) {
-	count := min(entries/leastFetch, maxSiblingsFetched)
-	isWalk := h.missedDirs >= walkAfter && len(dir) > len(h.Path)
-	mayPay := count > 0 && !h.trimmed && len(h.fetching) == 0
-	if !isWalk || !mayPay {
-		return nil
-	}
-	parent := slices.Clip(dir[:len(dir)-1])
-	new(merkle.Walk).Range(h.cachedTrie(parent), nil, func(leaf *merkle.Node, _ []byte) bool {
-		inside := leaf.Children()
-		if inside != nil && inside.IsStub() && leaf.Tag() != dir[len(parent)] {
-			queries = append(queries, h.subtreeQuery(append(parent, leaf.Tag()), leastFetch))
-		}
-		return leaf.IsDir() && len(queries) < count
-	})
-	return queries
-}
-
 // fetch makes a read with further queries, whose witness fills h's cache. The mutex is held before and after.
 func (ls *leaser) fetch(ctx context.Context, h *Hold, r ReadRequest, ahead []format.Query) (*ReadResult, error) {
-	var dirs []format.Path
-	reserved := 0
-	for _, q := range ahead {
-		if q.Limit > 0 {
-			dirs = append(dirs, q.Path)
-			reserved += int(q.Limit)
-		}
-	}
-	h.fetching = append(h.fetching, dirs...)
-	h.debt += reserved
+	h.prefetch.Begin(ahead)
 	r.fills = h
 
 	ls.mu.Unlock()
 	reading, brought, err := ls.readWith(ctx, r, ahead)
 	ls.mu.Lock()
 
-	h.debt -= reserved
-	for i, found := range brought {
-		h.debt += found.Visited + len(found.Children)
-		if ahead[i].Kind == format.Subtree && ahead[i].Limit > 0 && !found.More {
-			delete(h.fetched, ahead[i].Path.Key())
-		}
-	}
-	for _, dir := range dirs {
-		i := slices.IndexFunc(h.fetching, func(p format.Path) bool { return slices.Equal(p, dir) })
-		h.fetching = slices.Delete(h.fetching, i, i+1)
+	if h.prefetch.End(ahead, brought) {
 		ls.fetchesEnded++
 	}
 	ls.wakeWaiters()
@@ -255,7 +177,7 @@ func (ls *leaser) fillNewLease(h *Hold) {
 	}
 	r := ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: h.Path}}}
 	// Whoever needs the answer will hear of any error.
-	_, _ = ls.fetch(ls.ctx, h, r, []format.Query{h.subtreeQuery(h.Path, firstFetch)})
+	_, _ = ls.fetch(ls.ctx, h, r, []format.Query{demand.FirstQuery(h.tree(), h.Path)})
 }
 
 // IsLeased reports whether a lease that serves walkers covers a path now.
