@@ -2,7 +2,7 @@
 # Follows docs/upgrading.md from 2f4f95cf while mounts, commands and a job save, and checks every confirmed save, the
 # past, the backups, and forks from before the upgrade. It needs the old program, which CI does not have. As root:
 #
-#   internal/lab/scenarios/upgrade-under-load.bash NEW-PROGRAM OLD-PROGRAM [stop|crash] [NODES] [WARM-HISTORY]
+#   internal/lab/scenarios/upgrade-under-load.bash NEW-PROGRAM OLD-PROGRAM [stop|crash] [NODES, at least 3] [WARM-HISTORY]
 . "$(dirname "$0")/runbook.bash"
 new=$FG old=$(realpath "${2:?give the old program}") halt=${3:-stop} nodes=$(seq 0 $((${4:-3} - 1))) warm=${5:-1s}
 writer="python3 $(realpath "$(dirname "$0")")/writer.py"
@@ -87,7 +87,10 @@ step "the nodes $halt under load, and the mounts are killed"
 mkdir $T/carol/late && touch $T/late || exit 2
 (cd $T/carol/late && for ((i = 0; ; i++)); do echo $i >$i && echo $i >>log && echo $i >>$T/late || exit; sleep .01; done) 2>/dev/null &
 await "carol writes" grep -qx 100 $T/late
-freeze_with_log() { kill -STOP $1; sleep .1; [ -s $C/users/carol/deferred ] || { kill -CONT $1; false; }; }
+freeze_with_log() {
+  kill -STOP $1; rm -rf $T/frozen; cp -a $C/users/carol $T/frozen
+  "$FG" --home $T/frozen status | grep -q deferred || { kill -CONT $1; false; }
+}
 await "carol defers changes" freeze_with_log ${SERVICE[carol]}
 $halt $nodes; kill_services; stop_writers
 must as carol status; grep deferred $T/out || { cat $T/out; exit 2; }
