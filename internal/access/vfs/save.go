@@ -129,10 +129,17 @@ func (sv *saver) saveOnNewest(ctx context.Context, n *node) error {
 		if err == errEndIsLocked {
 			err = cmp.Or(races.awaitEnd(ctx), errBehind)
 		}
-		if err != errBehind {
+		mayHaveNewerBase := races.lost == 0 && mayLackBase(err) && !n.isNew && n.draft != nil && n.draft.merges()
+		if err != errBehind && !mayHaveNewerBase {
 			return err
 		}
 	}
+}
+
+// mayLackBase reports whether a save may have failed because the version that its draft is based on has been erased.
+// That comes before the save can learn that the file has a newer one. Nodes void an update whose blocks they lack.
+func mayLackBase(err error) bool {
+	return errors.Is(err, client.ErrPurged) || errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrNotSaved)
 }
 
 // refuse keeps n's draft, which could not be saved, from programs that open the file
