@@ -75,6 +75,7 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 		}
 		if errors.Is(err, client.ErrNotCountersigned) {
 			a.say("'forkguard listener list' shows which listeners are down. A job needs them, or other devices that are at work.")
+			a.say("A listener that is up but has an alarm countersigns nothing. 'forkguard status' on its machine shows that.")
 		}
 		code = exitNoAnswer
 	case errors.Is(err, client.ErrNoDevice), errors.Is(err, client.ErrNotJoined):
