@@ -93,10 +93,11 @@ func mixZonesAndJobs(t *testing.T, rng *rand.Rand) {
 	_, alice, bob := start(t, 1)
 	named := []string{"/out", "/out/way/named"}
 	dirs := []string{"/out", "/out/a", "/out/b", "/out/way", "/out/way/named", "/out/way/named/c"}
-	isZone := map[string]bool{"/out": true}
+	isZone := map[string]bool{"/out": true, "/out/a": true}
 	alice.ok(alice.AddToGroup(alice.ctx, "team", "alice"))
 	alice.mkzone("/out", everybody...)
-	for _, dir := range dirs[1:] {
+	alice.mkzone("/out/a", everybody...)
+	for _, dir := range dirs[2:] {
 		alice.apply(client.Mkdir(dir, none))
 	}
 	token := bob.token(client.TokenSpec{Dirs: named, NoInnerZones: true})
@@ -104,7 +105,10 @@ func mixZonesAndJobs(t *testing.T, rng *rand.Rand) {
 
 	for step := range 8 {
 		dir := dirs[rng.IntN(len(dirs))]
-		readers := [][]string{everybody, who("alice", "bob"), who("@team"), who("alice")}[rng.IntN(4)]
+		readers := [][]string{who("alice", "bob"), who("@team"), who("alice")}[rng.IntN(3)]
+		if isZone[dir] && rng.IntN(3) == 0 { // A directory with files cannot become a zone for everyone.
+			readers = everybody
+		}
 		switch choice := rng.IntN(8); {
 		case choice == 0:
 			alice.ok(alice.ReplaceKeys(alice.ctx))
