@@ -23,9 +23,10 @@ import (
 type swap struct {
 	slot   string // names its files in the corner
 	path   string
-	old    plan.State // what was at path; its Mark is renewed when it is read in the corner
-	agreed plan.Pair  // once it is done
-	since  int64      // when it was begun, in seconds
+	old    plan.State  // what was at path; its Mark is renewed when it is read in the corner
+	agreed plan.Pair   // once it is done
+	since  int64       // when it was begun, in seconds
+	inside []placement // of a parcel, which are done with it
 }
 
 const spareSuffix = ".old"
@@ -40,23 +41,41 @@ func (r *run) isHalfDone(s *swap) bool {
 	return err == nil
 }
 
-// outcome says what a swap has made of an agreement, if its run was killed.
-func (r *run) outcome(s *swap, before plan.Pair) (plan.Pair, error) {
-	if made := s.agreed[plan.Local]; made.Kind != plan.None {
+// outcome says what a swap has made of an agreement, if its run was killed, and whether its new version has the name.
+func (r *run) outcome(s *swap, before plan.Pair) (_ plan.Pair, isDone bool, _ error) {
+	if made := s.agreed[plan.Local]; made.Kind == plan.Dir {
+		if _, err := r.root.Lstat(s.name()); !errors.Is(err, fs.ErrNotExist) {
+			return before, false, err
+		}
+		return s.agreed, true, nil
+	} else if made.Kind != plan.None {
 		waiting, err := r.read(s.name())
 		switch {
 		case errors.Is(err, fs.ErrNotExist), errors.Is(err, transfer.ErrChanged), err == nil && !haveSameContents(waiting, made):
-			done := s.agreed
-			done[plan.Local].Mark.Flag = made.Kind == plan.File
-			return done, nil
+			return unseen(s.agreed), true, nil
 		case err != nil:
-			return before, err
+			return before, false, err
 		}
 	}
 	if r.isHalfDone(s) {
-		return plan.Pair{}, nil
+		return plan.Pair{}, false, nil
 	}
-	return before, nil
+	return before, false, nil
+}
+
+// unseen has a file read again that got its name in a run that was killed.
+func unseen(agreed plan.Pair) plan.Pair {
+	agreed[plan.Local].Mark.Flag = agreed[plan.Local].Kind == plan.File
+	return agreed
+}
+
+// discard deletes a version in the corner that has been fetched.
+func (r *run) discard(slot string) {
+	if strings.HasSuffix(slot, parcelSuffix) {
+		r.root.RemoveAll(workDir + "/" + slot)
+	} else {
+		r.root.Remove(workDir + "/" + slot)
+	}
 }
 
 // How long an old version is kept in the corner for a program that has it open, or may have.
@@ -86,7 +105,7 @@ func (r *run) sweep() (hasRescued bool) {
 	for i, name := range names {
 		s := r.record.swaps[strings.TrimSuffix(name, spareSuffix)]
 		if s == nil || s.old.Kind == plan.None { // Only a version that has been fetched can be there.
-			r.root.Remove(workDir + "/" + name)
+			r.discard(name)
 			continue
 		}
 		stays[i] = true

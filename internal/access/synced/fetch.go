@@ -33,32 +33,57 @@ func (r *round) fetch(ctx context.Context, steps []*plan.Step) {
 	inBatches(min(len(steps), maxPlaced), func(queue chan<- placement) {
 		stager := r.folder.NewStager(workDir)
 		defer stager.Close()
+		place := func(p placement) { queue <- p }
 		isNew := map[string]bool{} // of directories
-		for _, s := range steps {
+		for len(steps) > 0 {
+			s := steps[0]
+			steps = steps[1:]
 			switch {
 			case s.Op == plan.Remove:
-				queue <- placement{s, &swap{slot: rand.Text(), path: s.Path, old: s.Entry.Now[plan.Local]}}
+				place(placement{s, &swap{slot: rand.Text(), path: s.Path, old: s.Entry.Now[plan.Local]}})
 			case !r.mayTry(s):
-			case s.Op == plan.Mkdir:
-				if r.isTaken(s) {
-					continue
-				}
-				isNew[s.Path] = true
-				staged := &swap{slot: rand.Text(), path: s.Path, agreed: plan.Dirs}
-				err := r.onDisk(func() error { return r.root.Mkdir(staged.name(), r.dirMode(r.saved.info(s.Entry))) })
-				if r.fail(s, r.explain(s.Path, err)); err == nil {
-					queue <- placement{s, staged}
-				}
 			case !isNew[path.Dir(s.Path)] && r.isTaken(s):
+			case s.Op == plan.Mkdir:
+				isNew[s.Path] = true
+				inside := steps[:r.parcelled(s, steps)]
+				if p := newParcel(s, place); r.stageDir(s, p.top.swap) {
+					r.fill(ctx, stager, p, inside)
+					steps = steps[len(inside):]
+				}
 			default:
-				r.walk.Fetch(s.Entry.Now[plan.Saved].Mark.Size, func() error {
-					r.stage(ctx, stager, s, queue)
-					return nil
+				r.stage(ctx, stager, s, rand.Text(), func(made *swap) {
+					if made != nil {
+						place(placement{s, made})
+					}
 				})
 			}
 		}
 		r.walk.Wait()
 	}, func(batch []placement) { r.onDisk(func() error { r.place(batch); return nil }) })
+}
+
+// fill begins the steps inside a parcel.
+func (r *round) fill(ctx context.Context, stager *transfer.Stager, p *parcel, steps []*plan.Step) {
+	defer p.arrive(nil, nil)
+	for _, s := range steps {
+		switch {
+		case !r.mayTry(s):
+		case s.Op == plan.Mkdir:
+			if made := (&swap{slot: p.slotOf(s), path: s.Path, agreed: plan.Dirs}); r.stageDir(s, made) {
+				p.await()
+				p.arrive(s, made)
+			}
+		default:
+			p.await()
+			r.stage(ctx, stager, s, p.slotOf(s), func(made *swap) { p.arrive(s, made) })
+		}
+	}
+}
+
+func (r *round) stageDir(s *plan.Step, staged *swap) bool {
+	err := r.onDisk(func() error { return r.root.Mkdir(staged.name(), r.dirMode(r.saved.info(s.Entry))) })
+	r.fail(s, r.ifAlike(s.Path, r.explain(s.Path, err)))
+	return err == nil
 }
 
 // isTaken fails a step for a new name that the disk has already, so that no run fetches what cannot be placed.
@@ -84,31 +109,45 @@ func (r *round) ifTaken(name string, err error) error {
 	return r.explain(name, err)
 }
 
-// stage writes the saved version into the corner. It may join the queue only when the stager is closed.
-func (r *round) stage(ctx context.Context, stager *transfer.Stager, s *plan.Step, queue chan<- placement) {
-	staged := &swap{slot: rand.Text(), path: s.Path}
-	if old := s.Entry.Now[plan.Local]; old.Kind.IsLeaf() {
-		staged.old = old
+// ifAlike makes a race of the error for the second of two names in a parcel that the disk takes for one.
+func (r *round) ifAlike(name string, err error) error {
+	if errors.Is(err, fs.ErrExist) {
+		return r.ifTaken(name, err)
 	}
-	info := *r.saved.info(s.Entry)
-	if s.KeepsMode {
-		info.Mode = staged.old.Mode
-	}
-	info.Mode |= 0o400 // or it could never be compared
-	summer := newSummer()
-	stager.Stage(ctx, staged.slot, s.Path, info, summer, func(file fs.FileInfo, err error) {
-		var made plan.State
-		if err == nil && file.Mode().IsRegular() {
-			made = fileState(file)
-			made.Sum = summer.sum()
-		} else if err == nil {
-			made, _, err = r.readLink(staged.name())
-			err = r.explain(s.Path, err)
+	return err
+}
+
+// stage writes the saved version into the corner, and calls done with its swap, or with nil after a failure.
+// That may be only when the stager is closed, and never if the walk ends.
+func (r *round) stage(ctx context.Context, stager *transfer.Stager, s *plan.Step, slot string, done func(*swap)) {
+	r.walk.Fetch(s.Entry.Now[plan.Saved].Mark.Size, func() error {
+		staged := &swap{slot: slot, path: s.Path}
+		if old := s.Entry.Now[plan.Local]; old.Kind.IsLeaf() {
+			staged.old = old
 		}
-		if r.fail(s, err); err == nil {
+		info := *r.saved.info(s.Entry)
+		if s.KeepsMode {
+			info.Mode = staged.old.Mode
+		}
+		info.Mode |= 0o400 // or it could never be compared
+		summer := newSummer()
+		stager.Stage(ctx, slot, s.Path, info, summer, func(file fs.FileInfo, err error) {
+			var made plan.State
+			if err == nil && file.Mode().IsRegular() {
+				made = fileState(file)
+				made.Sum = summer.sum()
+			} else if err == nil {
+				made, _, err = r.readLink(staged.name())
+				err = r.explain(s.Path, err)
+			}
+			if r.fail(s, r.ifAlike(s.Path, err)); err != nil {
+				done(nil)
+				return
+			}
 			staged.agreed = s.Outcome(s.Entry.Now[plan.Saved], made)
-			queue <- placement{s, staged}
-		}
+			done(staged)
+		})
+		return nil
 	})
 }
 
@@ -128,7 +167,7 @@ func (r *round) place(batch []placement) {
 		r.walk.Fail(err)
 		for _, s := range swaps {
 			if !isNoted { // They may be what fills the disk.
-				r.root.Remove(s.name())
+				r.discard(s.slot)
 			}
 		}
 		return
@@ -154,10 +193,28 @@ func (r *round) place(batch []placement) {
 }
 
 func (r *round) tryToPlace(p placement) {
-	if r.mayTry(p.Step) {
-		r.fail(p.Step, r.placeOne(p))
+	began := time.Now()
+	isPlaced := r.mayTry(p.Step)
+	if isPlaced {
+		err := r.placeOne(p)
+		r.fail(p.Step, err)
+		isPlaced = err == nil
+	}
+	for _, inner := range p.inside {
+		if !isPlaced {
+			r.skip(inner.Step)
+			continue
+		}
+		if local := &inner.agreed[plan.Local]; local.Kind == plan.File {
+			local.Mark.Flag = isInTick(local.Mark.ModTime, began)
+		}
+		r.report(inner.Step)
+		r.record.swapped(inner.swap, inner.Entry, inner.agreed)
 	}
 }
+
+// skip tells the later steps that s, below a directory that has failed, was not done.
+func (r *round) skip(s *plan.Step) { r.mayTry(s) }
 
 func (r *round) placeOne(p placement) (err error) {
 	if err := r.checkAlarm(); err != nil {
@@ -191,7 +248,7 @@ func (r *round) placeOne(p placement) (err error) {
 		agreed[plan.Local].Mark = r.markAfterRename(p.Path, agreed[plan.Local].Mark, began)
 	}
 	r.report(p.Step)
-	r.record.swapped(p.Path, p.Entry, agreed)
+	r.record.swapped(p.swap, p.Entry, agreed)
 	return nil
 }
 

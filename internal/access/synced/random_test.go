@@ -88,6 +88,7 @@ func (h *history) edit(m *machine) {
 func play(t *testing.T, seed uint64, writers int) (*history, map[string]string) {
 	h := &history{random: rand.New(rand.NewPCG(seed, 0)), wanted: map[string]bool{}, repeat: writers == 1}
 	machines := newMachines(t, "alice", "bob", "carol")
+	machines[2].maxParcel = 1
 	for range 40 {
 		for range h.random.IntN(4) {
 			h.edit(machines[h.random.IntN(writers)])

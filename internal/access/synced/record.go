@@ -55,6 +55,7 @@ const (
 	noteAgreed = iota
 	noteSending
 	noteSwapping
+	noteInside // of the parcel that was last noted
 )
 
 // frameContext keeps other things that the device has sealed from passing for a frame.
@@ -140,6 +141,7 @@ func (r *record) load() {
 
 func (r *run) replay(notes *decoder) error {
 	r.record.load()
+	isPlaced := false // the last parcel
 	for len(notes.rest) > 0 {
 		switch notes.number() {
 		case noteAgreed:
@@ -150,11 +152,16 @@ func (r *run) replay(notes *decoder) error {
 			s := notes.swap()
 			r.record.swaps[s.slot] = s
 			e := r.record.reach(s.path)
-			agreed, err := r.outcome(s, e.Agreed)
+			agreed, isDone, err := r.outcome(s, e.Agreed)
 			if err != nil {
 				return err
 			}
 			e.Agree(agreed)
+			isPlaced = isDone
+		case noteInside:
+			if name, agreed := notes.text(), notes.pair(); isPlaced {
+				r.record.reach(name).Agree(unseen(agreed))
+			}
 		}
 	}
 	return nil
@@ -186,10 +193,13 @@ func (r *record) agree(name string, e *plan.Entry, agreed plan.Pair) {
 }
 
 // swapped is agree for the outcome of a swap, which needs no note.
-func (r *record) swapped(name string, e *plan.Entry, agreed plan.Pair) {
+func (r *record) swapped(s *swap, e *plan.Entry, agreed plan.Pair) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.set(name, e, agreed)
+	r.set(s.path, e, agreed)
+	if s.old.Kind == plan.None { // It has left nothing in the corner.
+		delete(r.swaps, s.slot)
+	}
 }
 
 func (r *record) set(name string, e *plan.Entry, agreed plan.Pair) {
@@ -242,6 +252,12 @@ func (r *record) swapping(swaps []*swap) (isNoted bool, err error) {
 		r.touched[workDir] = true // A new version that is missing there counts as one that has got its name.
 		r.notes.number(noteSwapping)
 		r.notes.swap(s)
+		for _, inner := range s.inside {
+			r.touched[path.Dir(inner.name())] = true // or the next run could take a lost name for the user's removal
+			r.notes.number(noteInside)
+			r.notes.text(inner.path)
+			r.notes.pair(&inner.agreed)
+		}
 	}
 	r.mu.Unlock()
 	return r.appendNotes()

@@ -102,6 +102,9 @@ func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
 	}
 	err := r.onDisk(func() error {
 		r.notePrivateIDs(false)
+		if !r.hasSaved && ctx.Err() == nil { // which spares finish a second write
+			r.noteTrees(r.record.top)
+		}
 		err := r.record.save()
 		if err == nil && r.checkAlarm() == nil && r.sweep() {
 			r.hasMoved = true

@@ -60,6 +60,8 @@ type Options struct {
 
 	// reached is called before each act after which a kill would leave something else behind.
 	reached func(point string)
+	// maxParcel is maxParcelEntries, but in tests.
+	maxParcel int
 }
 
 // Conflict is the action of keeping two versions of a file.
@@ -120,6 +122,7 @@ func (o Options) withDefaults() Options {
 	if o.reached == nil {
 		o.reached = func(string) {}
 	}
+	o.maxParcel = cmp.Or(o.maxParcel, maxParcelEntries)
 	return o
 }
 

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"sync"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/renames"
 	"forkguard.dev/forkguard/internal/sys/unnamed"
 )
 
@@ -48,7 +50,8 @@ func (f *Folder) CheckReplaceable(name string) error { return f.target.checkRepl
 // A Stager writes saved files and symlinks into one folder, whole and durably. It is safe for concurrent use.
 type Stager struct {
 	target *target
-	dir    sharedDir
+	top    string
+	dirs   sync.Map // of *sharedDir, by name
 }
 
 // NewStager must be followed by Close.
@@ -56,7 +59,7 @@ func (f *Folder) NewStager(dir string) *Stager {
 	t := f.target
 	return &Stager{
 		target: &target{Options: t.Options, client: t.client, root: t.root, lacking: t.lacking, batcher: newBatcher(t.Observer)},
-		dir:    sharedDir{root: t.root, name: dir},
+		top:    dir,
 	}
 }
 
@@ -66,12 +69,13 @@ type Tee interface {
 	Reset()
 }
 
-// Stage gives a version the name slot, unless what is at name may not be replaced by it. It calls done once, perhaps after it has returned.
+// Stage gives a version the path slot, unless that is taken, or what is at name may not be replaced by it.
+// It calls done once, perhaps after it has returned.
 func (s *Stager) Stage(ctx context.Context, slot, name string, info client.Info, tee Tee, done func(fs.FileInfo, error)) {
-	t, temp, f := s.target, path.Join(s.dir.name, slot), s.target.client.OpenInfo(info)
+	t, temp, f := s.target, path.Join(s.top, slot), s.target.client.OpenInfo(info)
 	err := onDisk(t.Observer, func() error { return t.checkReplaceable(name) })
 	if err == nil {
-		err = t.writeInBatch(ctx, &s.dir, name, f, tee, func(file unnamed.File, err error) {
+		err = t.writeInBatch(ctx, s.dir(path.Dir(temp)), name, f, tee, func(file unnamed.File, err error) {
 			if err == nil {
 				err = t.linkAs(file, slot)
 			}
@@ -87,7 +91,7 @@ func (s *Stager) Stage(ctx context.Context, slot, name string, info client.Info,
 	}
 	if err == errAlone {
 		tee.Reset()
-		err = t.tryToStage(ctx, temp, name, f, tee)
+		err = s.stageAlone(ctx, temp, name, f, tee)
 	}
 	if err != nil {
 		done(nil, err)
@@ -95,6 +99,31 @@ func (s *Stager) Stage(ctx context.Context, slot, name string, info client.Info,
 	}
 	made, err := fromDisk(t.Observer, func() (fs.FileInfo, error) { return t.root.Lstat(temp) })
 	done(made, t.explain(err, temp, name))
+}
+
+func (s *Stager) dir(name string) *sharedDir {
+	dir, isKnown := s.dirs.Load(name)
+	if !isKnown {
+		dir, _ = s.dirs.LoadOrStore(name, &sharedDir{root: s.target.root, name: name})
+	}
+	return dir.(*sharedDir)
+}
+
+// stageAlone writes below the top only whole files, and removes nothing there, as the disk may take two names for one.
+func (s *Stager) stageAlone(ctx context.Context, slot, name string, f *client.File, tee Tee) error {
+	t := s.target
+	if path.Dir(slot) == s.top {
+		return t.tryToStage(ctx, slot, name, f, tee)
+	}
+	temp := path.Join(s.top, rand.Text())
+	if err := t.tryToStage(ctx, temp, name, f, tee); err != nil {
+		return err
+	}
+	err := onDisk(t.Observer, func() error { return renames.NoReplace(t.root, temp, slot) })
+	if err != nil {
+		t.discard(temp)
+	}
+	return t.explain(err, temp, name)
 }
 
 // Close returns once each call of Stage, all of which must have returned, has called its done.
