@@ -1,8 +1,10 @@
 package device
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -157,11 +159,18 @@ func TestOnlyReadsThatEndPinsAreSigned(t *testing.T) {
 				t.Errorf("%s, %d of %d reads are signed, want %d", when, got, reads, signed)
 			}
 		}
+		const signOneIn = format.MaxDevicePins / 4
 		r.noteSession()
 		want("on a new session", 2, 1)
 		want("in a burst", 3*signOneIn, 3)
 		now = now.Add(format.ReleaseEvery(1))
 		want("once a release is due", 2, 1)
+		usual := d.verifier.Window.Tally.Pins
+		const piled = 200_000
+		pile := &format.TallyDelta{Listed: bytes.Repeat([]byte{0xff}, piled/8), Roots: slices.Repeat([]format.Hash{{1}}, piled)}
+		d.verifier.Window.Tally.Pins = fx.Must(format.Tally{}.Plus(pile)).Pins
+		want("once dead devices' pins have piled up", 5, 5)
+		d.verifier.Window.Tally.Pins = usual
 		r.passed, now = d.verifier.Receipt.Size(), now.Add(time.Hour)
 		want("with no pin left", 2*signOneIn, 0)
 		r.smallTeam = format.SmallTeam

@@ -12,10 +12,17 @@ import (
 
 // Limits of pins.
 const (
-	MaxDevicePins = 256     // that honest nodes let one device have
+	MaxDevicePins = 256     // see DevicePins
 	MaxReleases   = 4096    // in an epoch
 	MaxPins       = 1 << 22 // in a tally
 )
+
+// DevicePins returns how many pins honest nodes let a device have, if the tally has so many already. Nothing may end those of a
+// device that never returns. So the more have piled up, the sooner all devices release, and the fewer the next dead one leaves.
+func DevicePins(inTally int) int {
+	const halvedEvery, least = 32 << 10, 4
+	return max(MaxDevicePins>>(inTally/halvedEvery), least)
+}
 
 // ReleaseEvery returns how long a device at work leaves its pins, in a team of some size. Every voucher checks each release, so
 // a huge team makes fewer. But each second adds up to 17 KB of pins for a returning device to fetch.

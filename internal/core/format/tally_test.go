@@ -142,3 +142,14 @@ func TestAHeaderSaysItsOwnForm(t *testing.T) {
 		t.Error("a base before the genesis decodes")
 	}
 }
+
+func TestPinsFitAMessageThoughManyDevicesDieWithAllThatTheyMayHave(t *testing.T) {
+	const dead, fitting = 190_000, 32 << 20 / (len(Hash{}) + 3)
+	pins := 0
+	for range dead {
+		pins += DevicePins(pins)
+	}
+	if pins > fitting || DevicePins(30_000) != MaxDevicePins || DevicePins(MaxPins) < 4 {
+		t.Errorf("they leave %d pins, and the cap goes from %d to %d", pins, DevicePins(30_000), DevicePins(MaxPins))
+	}
+}

@@ -1,8 +1,11 @@
 package frontend_test
 
 import (
+	"bytes"
+	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -11,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // See journal/bugs/dead-devices-pins-pile-up.md.
@@ -67,4 +71,59 @@ func testADeviceThatFloodsItsSessionsGetsFewPins(t *testing.T) {
 	if pins := len(cluster.Frontend(0).Ledger.Writer.PinsOf(bobsDevice)); pins < format.MaxDevicePins || pins > format.MaxDevicePins+sessions*inFlight {
 		t.Errorf("the device has %d pins", pins)
 	}
+}
+
+// startWithPins starts a node that counts pins which would take an epoch each to make.
+func startWithPins(t *testing.T, pins int) *inproc.Cluster {
+	cluster := inproc.Start(t, 1)
+	cluster.Stop(0) // so that no session is reading the count
+	cluster.Restart(0)
+	l := cluster.Frontend(0).Ledger
+	l.Writer.BetweenEntries(func(epoch.PinTable) { l.History.Tip().PinCount += pins })
+	return cluster
+}
+
+func TestOncePinsHavePiledUpADeadDeviceLeavesFew(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		cluster := startWithPins(t, 200_000)
+		l, bob := cluster.Frontend(0).Ledger, dialRaw(t, cluster, "bob")
+		for range 50 {
+			bob.stat(t, newestHead(l))
+		}
+		if pins := len(l.Writer.PinsOf(bobsDevice)); pins > 3 {
+			t.Errorf("a device that signs its reads has %d pins", pins)
+		}
+		for declined := false; !declined; {
+			bob.read(format.Query{})
+			kind, _, err := bob.Recv()
+			fx.Must(0, err)
+			declined = kind == wire.KindBusy
+		}
+		if pins := len(l.Writer.PinsOf(bobsDevice)); pins > 5 {
+			t.Errorf("a device that releases nothing has %d pins", pins)
+		}
+	})
+}
+
+func TestDevicesGoOnAtTheLeastCapOfPins(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		cluster := startWithPins(t, 200_000)
+		alice, bob := cluster.Client("alice"), cluster.Client("bob")
+		var callers sync.WaitGroup
+		for caller := range 8 {
+			callers.Go(func() {
+				path := fmt.Sprint("/", caller)
+				for round := range byte(10) {
+					time.Sleep(time.Duration(caller) * time.Millisecond)
+					if _, err := alice.WriteFile(t.Context(), path, []byte{round}); err != nil {
+						t.Error(err)
+					}
+					if data, _, err := bob.ReadFile(t.Context(), path); !bytes.Equal(data, []byte{round}) {
+						t.Errorf("read %v in round %d: %v", data, round, err)
+					}
+				}
+			})
+		}
+		callers.Wait()
+	})
 }
