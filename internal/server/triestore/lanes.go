@@ -69,8 +69,8 @@ func (f *Store) store(n *merkle.Node) ref {
 // partsPerLane is enough to even out their work, and leaves little above the parts.
 const partsPerLane = 3
 
-// storeParts stores all but the tops of some tries, and does some chores, in a team that has a room for each lane.
-func (f *Store) storeParts(tries []*merkle.Node, rooms []*merkle.Arena, team crew.Team, chores []func()) {
+// storeParts stores all but the tops of some tries, and does some chores, in a lane for each room.
+func (f *Store) storeParts(tries []*merkle.Node, rooms []*merkle.Arena, chores []func()) {
 	lanes := f.beginLanes(len(rooms))
 	defer f.endLanes(lanes)
 	for i := range lanes {
@@ -83,7 +83,7 @@ func (f *Store) storeParts(tries []*merkle.Node, rooms []*merkle.Arena, team cre
 		}
 	}
 	slices.SortFunc(parts, func(a, b *merkle.Node) int { return b.Edits() - a.Edits() })
-	team.Share(len(chores)+len(parts), func(lane, task int) {
+	crew.Share(len(lanes), len(chores)+len(parts), func(lane, task int) {
 		if task < len(chores) {
 			chores[task]()
 			return

@@ -7,7 +7,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
-	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // A store is loaded from the leaves up, by Insert and Patch, which may be called concurrently. Start ends that.
@@ -159,5 +158,5 @@ func (f *Store) Start(roots [2]*merkle.Node) (*Version, error) {
 		}
 		f.image.blocks = union(f.image.blocks, f.spill.written)
 	}
-	return f.publish(roots, 0, nil, crew.Team{}, nil), nil
+	return f.publish(roots, 0, nil, nil), nil
 }

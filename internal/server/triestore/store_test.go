@@ -13,7 +13,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/lab/seeded"
-	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // The twin of a version is the same trie in plain nodes, which nothing frees.
@@ -83,7 +82,6 @@ func edit(w *merkle.Walk, n *merkle.Node, seed uint64) *merkle.Node {
 }
 
 func (p pair) next(t *testing.T, f *Store, seed uint64) pair {
-	var lanes crew.Lanes
 	var w, plain merkle.Walk
 	w.Record()
 	plain.Record()
@@ -91,7 +89,7 @@ func (p pair) next(t *testing.T, f *Store, seed uint64) pair {
 	r, root := rand.New(rand.NewPCG(seed, 1)), p.Roots[0]
 	twin := p.twin
 	for round := range uint64(2) { // the second opens what the first has edited
-		p.OpenAhead(&w, [2][]merkle.Way{randomWays(r, r.IntN(1<<r.IntN(7)))}, crew.Team{Lanes: &lanes, Size: 1 + r.IntN(3)})
+		p.OpenAhead(&w, [2][]merkle.Way{randomWays(r, r.IntN(1<<r.IntN(7)))}, 1+r.IntN(3))
 		root, twin = edit(&w, root, 2*seed+round), edit(&plain, twin, 2*seed+round)
 	}
 	if w.Cost() != plain.Cost() {
@@ -101,7 +99,7 @@ func (p pair) next(t *testing.T, f *Store, seed uint64) pair {
 		t.Fatalf("seed %d: the witness is\n%x, not\n%x (%v)", seed, got, want, w.Err())
 	}
 	plain.Release()
-	next, finish := f.Commit(&w, [2]*merkle.Node{root, p.Roots[1]}, crew.Team{Lanes: &lanes, Size: 1 + int(seed%4)})
+	next, finish := f.Commit(&w, [2]*merkle.Node{root, p.Roots[1]}, 1+int(seed%4))
 	finish()
 	p = pair{next, edit(new(merkle.Walk), edit(new(merkle.Walk), p.twin, 2*seed), 2*seed+1)}
 	if p.Roots[0].Hash() != p.twin.Hash() {
@@ -179,7 +177,7 @@ func TestLargeVersionsDoNotWaitBehindSmallOnes(t *testing.T) {
 		var w merkle.Walk
 		w.Record()
 		defer w.Release()
-		next, finish := f.Commit(&w, [2]*merkle.Node{w.Set(v.Roots[0], format.Tag{}, merkle.Leaf(format.Tag{}, make([]byte, bytes))), v.Roots[1]}, crew.Team{})
+		next, finish := f.Commit(&w, [2]*merkle.Node{w.Set(v.Roots[0], format.Tag{}, merkle.Leaf(format.Tag{}, make([]byte, bytes))), v.Roots[1]}, 1)
 		finish()
 		v = next
 	}

@@ -30,8 +30,8 @@ type probe struct {
 }
 
 // OpenAhead opens, for a recording walk that rests meanwhile, what lies along some ways from each of v's roots.
-// A team does that. It keeps and reorders the ways.
-func (v *Version) OpenAhead(w *merkle.Walk, ways [2][]merkle.Way, team crew.Team) {
+// Some lanes do that. It keeps and reorders the ways.
+func (v *Version) OpenAhead(w *merkle.Walk, ways [2][]merkle.Way, lanes int) {
 	if !v.pin() {
 		return
 	}
@@ -48,8 +48,8 @@ func (v *Version) OpenAhead(w *merkle.Walk, ways [2][]merkle.Way, team crew.Team
 		}
 		tasks, errands = append(tasks, errands[:count]), errands[count:]
 	}
-	rooms := w.Rooms(team.Count())
-	team.Share(len(tasks), func(lane, task int) { v.runErrands(tasks[task], rooms[lane]) })
+	rooms := w.Rooms(lanes)
+	crew.Share(lanes, len(tasks), func(lane, task int) { v.runErrands(tasks[task], rooms[lane]) })
 }
 
 func (v *Version) runErrands(errands []merkle.Errand, room *merkle.Arena) {

@@ -6,12 +6,10 @@ import (
 )
 
 func TestShareDoesEachTaskOnceAndKeepsLanesApart(t *testing.T) {
-	var shared Lanes
 	for lanes := range 8 {
 		for _, tasks := range []int{0, 1, 2, 7, 500} {
 			done, inLane := make([]int, tasks), make([]atomic.Bool, max(lanes, 1))
-			shared.Expect(tasks % 5)
-			Team{&shared, lanes, tasks % 7}.Share(tasks, func(lane, task int) {
+			Share(lanes, tasks, func(lane, task int) {
 				if inLane[lane].Swap(true) {
 					t.Errorf("two tasks were in lane %d at once", lane)
 				}
@@ -31,7 +29,7 @@ func TestShareRunsTasksSideBySide(t *testing.T) {
 	const lanes = 6
 	var arrived atomic.Int32
 	all := make(chan struct{})
-	Team{Lanes: new(Lanes), Size: lanes}.Share(lanes, func(_, _ int) {
+	Share(lanes, lanes, func(_, _ int) {
 		if arrived.Add(1) == lanes {
 			close(all)
 		}

@@ -12,7 +12,6 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/ledger/tip"
 	"forkguard.dev/forkguard/internal/server/ledger/tree"
-	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // A Writer is all that changes a ledger's tip. Only one goroutine may apply.
@@ -24,8 +23,7 @@ type Writer struct {
 	applying  sync.Mutex // held for the whole of an entry, so that a checkpoint finds the owners at its tip
 	owners    pinOwners
 	demand    replayDemand
-	lanes     crew.Lanes
-	foresight foresight
+	usualCost usualCost
 	finishing [4]func() // each returns once the walk of one of the last epochs has been released
 }
 
@@ -52,11 +50,9 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 		left   = structuresOf(items)
 		opened int // of those
 	)
-	wr.foresight.begin(began)
-	defer func() { wr.foresight.ended = time.Now() }()
 	limits, ages := wr.history.LimitsAndAges()
 	beginNext := func() {
-		made = append(made, b.end(nil, 0, len(left)))
+		made = append(made, b.end(nil, 0))
 		b = wr.begin(made[len(made)-1], made, form)
 		b.makeRoom(len(left))
 		opened = 0
@@ -80,11 +76,10 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 			if opened == 0 {
 				opened = b.openAhead(left)
 			}
-			b.callLanes(len(left))
 			left, opened = left[1:], opened-1
 			cost := b.add(entry, entry.Void || limits.Voids(entry, b.apply.Policy) || entry.LacksGrants(b.apply.Policy))
 			used.add(b.apply.Policy, entry.Structure.Principal(), cost)
-			wr.foresight.noteCost(&entry.Structure, cost)
+			wr.usualCost.note(&entry.Structure, cost)
 		}
 		for j := range items[i].Releases {
 			if b.cost > epochCost {
@@ -93,7 +88,7 @@ func (wr *Writer) Apply(index uint64, items []epoch.Item) []*epoch.Epoch {
 			b.release(&items[i].Releases[j])
 		}
 	}
-	made = append(made, b.end(items, limits.Horizon, 0))
+	made = append(made, b.end(items, limits.Horizon))
 	if wr.tree.Halted() {
 		return nil
 	}
@@ -136,8 +131,6 @@ type epochBuilder struct {
 	edited [2]*merkle.Node // the roots, once they are stored
 	cost   int             // of its structures
 	stray  int             // about how many bytes the walk has seen for structures that were left out
-
-	hasCalled bool // the lanes, for its end
 }
 
 // begin starts the epoch after before. unpublished are those up to it that the
@@ -210,15 +203,14 @@ func (b *epochBuilder) keepGrants(grants []format.Grant) {
 }
 
 // end finishes the epoch. Only the last one of an entry is given its items, and so has tickets.
-// So many structures are left for the others.
-func (b *epochBuilder) end(items []epoch.Item, horizon uint64, left int) *epoch.Epoch {
+func (b *epochBuilder) end(items []epoch.Item, horizon uint64) *epoch.Epoch {
 	var finishCommit func()
 	e, tree, version := b.Epoch, b.writer.tree, b.before.Version
 	var ending state.Ending
 	chores := b.prepareEnding(items, horizon, &ending)
 	if len(e.Counted) > 0 && !tree.Halted() {
 		b.edited = [2]*merkle.Node{b.apply.Files, b.apply.Registry}
-		version, finishCommit = tree.Tries.Commit(&b.walk, b.edited, b.endingTeam(left), chores...)
+		version, finishCommit = tree.Tries.Commit(&b.walk, b.edited, b.endingLanes(), chores...)
 	} else {
 		for _, chore := range chores {
 			chore()

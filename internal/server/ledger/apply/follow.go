@@ -10,7 +10,6 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
-	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // Follow makes the next epoch of another ledger this one's tip.
@@ -34,8 +33,8 @@ func (wr *Writer) ApplyAgain(before, e *epoch.Epoch) error {
 		structures[i] = &e.Counted[i].Structure
 		weight += epoch.Weight(structures[i])
 	}
-	team := crew.Team{Lanes: new(crew.Lanes), Size: lanesFor(weight)}
-	before.Version.OpenAhead(w, waysOf(structures...), team)
+	lanes := lanesFor(weight)
+	before.Version.OpenAhead(w, waysOf(structures...), lanes)
 	apply, work := wr.history.Reapply(before.View(), w, e)
 	if err := w.Err(); err != nil {
 		return err
@@ -44,7 +43,7 @@ func (wr *Writer) ApplyAgain(before, e *epoch.Epoch) error {
 	if len(e.Counted) > 0 {
 		var finish func()
 		edited := [2]*merkle.Node{apply.Files, apply.Registry}
-		version, finish = wr.tree.Tries.Commit(w, edited, team)
+		version, finish = wr.tree.Tries.Commit(w, edited, lanes)
 		finish()
 		var edits atomic.Pointer[layers.Edits]
 		edits.Store(layers.EditsOf(w, before.Version, edited))

@@ -6,7 +6,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
-	"forkguard.dev/forkguard/internal/sys/crew"
 )
 
 // maxAheadWeight keeps what has been opened ahead near the size of a core's cache.
@@ -15,16 +14,11 @@ const maxAheadWeight = 128
 // openAhead has lanes open what the first of some structures will look at, and returns how many those are. It
 // stops where the epoch is likely to end, since the next one has a walk of its own.
 func (b *epochBuilder) openAhead(structures []*format.Structure) (count int) {
-	weight, room := 0, min(maxAheadWeight, b.writer.foresight.room(b.cost)+laneWeight)
+	weight, room := 0, min(maxAheadWeight, b.writer.usualCost.room(b.cost)+laneWeight)
 	for ; count < len(structures) && (count == 0 || weight < room); count++ {
 		weight += epoch.Weight(structures[count])
 	}
-	team := crew.Team{Lanes: &b.writer.lanes, Size: lanesFor(weight)}
-	if weight <= soonWeight {
-		team.Next, b.hasCalled = b.writer.foresight.lanesAhead(b.Weight+weight), true
-		team.Expect(team.Next)
-	}
-	b.before.Version.OpenAhead(&b.walk, waysOf(structures[:count]...), team)
+	b.before.Version.OpenAhead(&b.walk, waysOf(structures[:count]...), lanesFor(weight))
 	return count
 }
 
