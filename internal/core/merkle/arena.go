@@ -11,6 +11,7 @@ import (
 // them all at once, and so leaves no garbage. Any other, nil too, uses the heap.
 type Arena struct {
 	borrowed bool
+	spares   *Spares  // to which it returns, if any
 	owner    *Arena   // of its nodes, if it is a helper
 	helpers  []*Arena // for other goroutines
 	blocks   []*[blockNodes]Node
@@ -47,7 +48,9 @@ func (r *Arena) Release() {
 	for _, helper := range r.helpers {
 		helper.empty()
 	}
-	rooms.Put(r)
+	if !r.spares.keep(r) {
+		rooms.Put(r)
+	}
 }
 
 func (r *Arena) empty() {

@@ -2,6 +2,7 @@ package merkle
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/format"
 )
@@ -117,3 +118,29 @@ func (r *Arena) Hold(l Lease) { r.held = append(r.held, l) }
 
 // Holds reports whether Hold was given l.
 func (r *Arena) Holds(l Lease) bool { return slices.Contains(r.held, l) }
+
+// Spares keep the rooms of one kind of large walk. In the common pool those would go to small
+// walks or to the collector, and each large one would grow its room anew. The zero value is ready.
+type Spares [2]atomic.Pointer[Arena]
+
+// RecordIn is Record in a spare room, if there is one.
+func (w *Walk) RecordIn(s *Spares) {
+	for i := 0; i < len(s) && w.arena == nil; i++ {
+		w.arena = s[i].Swap(nil)
+	}
+	if w.arena == nil {
+		w.arena = Borrow()
+	}
+	w.arena.spares, w.recording = s, true
+}
+
+// keep reports whether s, which may be nil, has taken a room.
+func (s *Spares) keep(r *Arena) bool {
+	r.spares = nil
+	for i := 0; s != nil && i < len(s); i++ {
+		if s[i].CompareAndSwap(nil, r) {
+			return true
+		}
+	}
+	return false
+}

@@ -24,6 +24,7 @@ type Writer struct {
 	owners    pinOwners
 	demand    replayDemand
 	usualCost usualCost
+	rooms     merkle.Spares
 	finishing [4]func() // each returns once the walk of one of the last epochs has been released
 }
 
@@ -137,7 +138,7 @@ type epochBuilder struct {
 // ledger does not hold yet.
 func (wr *Writer) begin(before *epoch.Epoch, unpublished []*epoch.Epoch, form headerForm) *epochBuilder {
 	b := &epochBuilder{Epoch: new(epoch.Epoch), writer: wr, before: before, form: form}
-	b.walk.Record()
+	b.walk.RecordIn(&wr.rooms)
 	b.apply = before.State.Begin(&b.walk, &before.Header, func() format.Head {
 		line := wr.history.Frontier(before.Size() - uint64(len(unpublished)))
 		for _, e := range unpublished {

@@ -26,7 +26,7 @@ func (wr *Writer) Follow(e *epoch.Epoch) error {
 // After an error the tries are of no more use.
 func (wr *Writer) ApplyAgain(before, e *epoch.Epoch) error {
 	w := new(merkle.Walk)
-	w.Record()
+	w.RecordIn(&wr.rooms)
 	defer w.Release()
 	structures, weight := make([]*format.Structure, len(e.Counted)), 0
 	for i := range e.Counted {
