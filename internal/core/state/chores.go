@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -17,7 +18,6 @@ type tallying struct {
 
 	hasCounters, hasSeen, hasLists bool
 
-	advanced    []format.DeviceID
 	leaves      []format.Hash // of the first of placed
 	countedList format.MerkleList
 	touchList   format.TouchList
@@ -65,31 +65,43 @@ func (e *EpochBuilder) Seen(d format.DeviceID) uint64 {
 	return max(e.progress[d].seen, e.Tally.Seen.At(d))
 }
 
-// Chores returns parts of End that may be done beforehand, each on its own goroutine, and beside one call of Advanced.
-// Nothing may be applied or released afterwards.
-func (e *EpochBuilder) Chores() []func() {
-	hashVector := func() {
-		e.raiseCounters()
-		e.Vector.Hash() // the pages keep their hashes
-	}
-	return []func(){hashVector, e.makeLists}
-}
-
-// Advanced brings the seen sizes in e.Tally up to date, and returns the devices whose sizes the epoch has raised, in no
-// order. Nothing may be applied or released afterwards.
-func (e *EpochBuilder) Advanced() []format.DeviceID {
-	if e.hasSeen {
-		return e.advanced
-	}
-	e.hasSeen, e.advanced = true, make([]format.DeviceID, 0, len(e.progress))
-	var run format.Run
-	for d, now := range e.progress {
-		if now.seen > e.Tally.Seen.At(d) {
-			run.See(&e.Tally.Seen, d, now.seen)
-			e.advanced = append(e.advanced, d)
+// Views yields, in no order, the size of the largest view that each device has signed in the epoch.
+func (e *EpochBuilder) Views() iter.Seq2[format.DeviceID, uint64] {
+	return func(yield func(format.DeviceID, uint64) bool) {
+		for d, now := range e.progress {
+			if !yield(d, now.seen) {
+				return
+			}
 		}
 	}
-	return e.advanced
+}
+
+// Chores returns parts of End that may be done beforehand, each on its own goroutine, and beside Views.
+// Nothing may be applied or released afterwards.
+func (e *EpochBuilder) Chores() []func() {
+	hashSeen := func() {
+		e.RaiseSeen()
+		e.Tally.Seen.Hash() // the pages keep their hashes
+	}
+	hashVector := func() {
+		e.raiseCounters()
+		e.Vector.Hash()
+	}
+	return []func(){hashSeen, hashVector, e.makeLists}
+}
+
+// RaiseSeen brings the seen sizes in e.Tally up to date. Nothing may be applied or released afterwards.
+func (e *EpochBuilder) RaiseSeen() {
+	if e.hasSeen {
+		return
+	}
+	e.hasSeen = true
+	var run format.Run
+	for d, size := range e.Views() {
+		if size > e.Tally.Seen.At(d) {
+			run.See(&e.Tally.Seen, d, size)
+		}
+	}
 }
 
 func (e *EpochBuilder) raiseCounters() {

@@ -28,7 +28,7 @@ type Ending struct {
 // e.State is the new state, and e.PinChanges is whole.
 func (e *EpochBuilder) End(ending Ending) (format.Header, format.MerkleList) {
 	h, list := e.endStructures(ending.Tickets)
-	e.Advanced()
+	e.RaiseSeen()
 	listed := len(e.firstPolicy.Devices)
 	if !h.Pinning {
 		listed = 0

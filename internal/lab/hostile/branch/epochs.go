@@ -64,7 +64,7 @@ func (h *History) Add(d Draft) *Epoch {
 		apply.Release(&d.Releases[i]) // that of a revoked device is left out
 	}
 	ending := state.Ending{Tickets: d.Tickets}
-	apply.Advanced()
+	apply.RaiseSeen()
 	e.pins = h.settlePins(&ending, apply.Tally)
 	for _, owner := range d.Owners {
 		if !owner.IsJob() {

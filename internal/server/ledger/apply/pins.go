@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"iter"
 	"slices"
 	"sync"
 
@@ -30,18 +31,34 @@ const (
 type pinOwners struct {
 	mu sync.Mutex
 	epoch.PinTable
-	counts  ownerCounts
-	touched uint64 // means nothing: it keeps the compiler from dropping reads
+	counts ownerCounts
+	// ticketed are owners of the last epoch that the table has yet to take in. Its header does not depend on them.
+	ticketed []format.DeviceID
+	touched  uint64 // means nothing: it keeps the compiler from dropping reads
+}
+
+// lock leaves the table whole.
+func (o *pinOwners) lock() {
+	o.mu.Lock()
+	if len(o.ticketed) > 0 {
+		o.addTickets()
+	}
+}
+
+// settle spares the next caller the work of lock.
+func (o *pinOwners) settle() {
+	o.lock()
+	defer o.mu.Unlock()
 }
 
 func (o *pinOwners) snapshot() epoch.PinTable {
-	o.mu.Lock()
+	o.lock()
 	defer o.mu.Unlock()
 	return epoch.PinTable{Size: o.Size, ByDevice: slices.Clone(o.ByDevice)}
 }
 
 func (o *pinOwners) restore(t epoch.PinTable) {
-	o.mu.Lock()
+	o.lock()
 	defer o.mu.Unlock()
 	o.PinTable = epoch.PinTable{Size: t.Size, ByDevice: make([][]uint64, len(t.ByDevice))}
 	o.counts = ownerCounts{}
@@ -53,14 +70,18 @@ func (o *pinOwners) restore(t epoch.PinTable) {
 	}
 }
 
-// advance takes the table through the epoch after before, which raises the seen sizes of some devices and has tickets of some.
+// advance takes the table through the epoch after before, which has the views of some devices and tickets of some.
 // It says whether that epoch lists the head before it, and which heads it drops.
-func (o *pinOwners) advance(before *epoch.Epoch, advanced []format.DeviceID, seen format.Seen, ticketed []format.DeviceID) (adds bool, drops []uint64) {
-	o.mu.Lock()
+func (o *pinOwners) advance(before *epoch.Epoch, views iter.Seq2[format.DeviceID, uint64], ticketed []format.DeviceID) (adds bool, drops []uint64) {
+	o.lock()
 	defer o.mu.Unlock()
-	o.touch(advanced, ticketed)
-	for _, device := range advanced {
-		drops = o.pass(device, seen.At(device), drops)
+	for device := range views {
+		o.touch(device, 0)
+	}
+	for device, size := range views {
+		if sizes := o.Of(device); len(sizes) > 0 && sizes[0] <= size && size > before.State.Tally.Seen.At(device) {
+			drops = o.pass(device, size, drops)
+		}
 	}
 	drops = slices.DeleteFunc(drops, func(size uint64) bool {
 		_, isListed := before.State.Tally.Pins.Root(size)
@@ -70,10 +91,16 @@ func (o *pinOwners) advance(before *epoch.Epoch, advanced []format.DeviceID, see
 	// A cluster can be rebuilt from a ledger that had followed epochs without their items.
 	ownersAreLost := o.Size != before.Size() && before.Header.Pinning
 	adds = o.counts.of(before.Size()) > 0 || ownersAreLost
+	o.Size, o.ticketed = before.Size()+1, ticketed
+	return adds, drops
+}
 
-	o.Size = before.Size() + 1
+func (o *pinOwners) addTickets() {
+	for _, device := range o.ticketed {
+		o.touch(device, len(o.Of(device))-1)
+	}
 	owners := 0
-	for _, device := range ticketed {
+	for _, device := range o.ticketed {
 		sizes := o.Of(device)
 		if device >= format.FirstJob || len(sizes) > 0 && sizes[len(sizes)-1] >= o.Size {
 			continue
@@ -87,20 +114,13 @@ func (o *pinOwners) advance(before *epoch.Epoch, advanced []format.DeviceID, see
 	if owners > 0 {
 		o.counts.add(o.Size, owners)
 	}
-	return adds, drops
+	o.ticketed = nil
 }
 
-// touch reads the ends of the lists that are about to change, so that the processor waits for them all at once.
-func (o *pinOwners) touch(passing, ticketed []format.DeviceID) {
-	for _, device := range passing {
-		if sizes := o.Of(device); len(sizes) > 0 {
-			o.touched += sizes[0]
-		}
-	}
-	for _, device := range ticketed {
-		if sizes := o.Of(device); len(sizes) > 0 {
-			o.touched += sizes[len(sizes)-1]
-		}
+// touch reads a place in a list that is about to change, so that the processor waits for many at once.
+func (o *pinOwners) touch(device format.DeviceID, place int) {
+	if sizes := o.Of(device); len(sizes) > 0 {
+		o.touched += sizes[place]
 	}
 }
 
@@ -117,7 +137,7 @@ func (o *pinOwners) pass(device format.DeviceID, seen uint64, unowned []uint64) 
 
 // PinsOf returns the sizes that are pinned for a device, rising. The caller must not change them.
 func (wr *Writer) PinsOf(device format.DeviceID) []uint64 {
-	wr.owners.mu.Lock()
+	wr.owners.lock()
 	defer wr.owners.mu.Unlock()
 	return slices.Clip(wr.owners.Of(device))
 }
@@ -131,7 +151,6 @@ func (b *epochBuilder) release(r *format.Release) {
 
 // prepareEnding returns the parts of an epoch's end that do not touch the tree. They can be done side by side, and set ending.
 func (b *epochBuilder) prepareEnding(items []epoch.Item, horizon uint64, ending *state.Ending) (chores []func()) {
-	advanced := sync.OnceValue(b.apply.Advanced)
 	seeToPins := func() {
 		b.takeTickets(items)
 		ending.Tickets = b.Tickets.Root()
@@ -139,15 +158,10 @@ func (b *epochBuilder) prepareEnding(items []epoch.Item, horizon uint64, ending 
 			ending.Base = b.oldBase(items, horizon)
 		}
 		if b.form != beforePins {
-			devices := advanced()
-			ending.Adds, ending.Drops = b.writer.owners.advance(b.before, devices, b.apply.Tally.Seen, b.Pinned)
+			ending.Adds, ending.Drops = b.writer.owners.advance(b.before, b.apply.Views(), b.Pinned)
 		}
 	}
-	hashSeen := func() {
-		advanced()
-		b.apply.Tally.Seen.Hash() // the pages keep their hashes
-	}
-	return append([]func(){hashSeen, seeToPins}, b.apply.Chores()...)
+	return append([]func(){seeToPins}, b.apply.Chores()...)
 }
 
 // takeTickets notes what the items say of their tickets.

@@ -35,6 +35,7 @@ func (b *epochBuilder) finishWalk(finishCommit func()) {
 	replayAgain := func() (*proof.Epoch, error) { return wr.history.ReplayOf(before, e) }
 	if finishCommit == nil {
 		b.walk.Release()
+		wr.owners.settle()
 		if len(e.Counted)+len(e.Pins.Releases) > 0 {
 			e.Replay = sync.OnceValues(replayAgain)
 		}
@@ -58,6 +59,7 @@ func (b *epochBuilder) finishWalk(finishCommit func()) {
 	finish := sync.OnceFunc(func() {
 		witness() // which vouchers wait for
 		finishCommit()
+		wr.owners.settle()
 		edits.Store(layers.EditsOf(&b.walk, before.Version, b.edited))
 		b.walk.Release()
 	})
