@@ -2,9 +2,11 @@ package ledger_test
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,8 +35,31 @@ type specification struct {
 	voucher verify.Replayer
 	replays []proof.Epoch // that it has yet to replay
 	results map[format.Status]int
-	logged  *epoch.Epoch   // the last that compareLogs has seen
-	epochs  []*epoch.Epoch // since then
+	logged  *epoch.Epoch                 // the last that compareLogs has seen
+	epochs  []*epoch.Epoch               // since then
+	owners  map[uint64][]format.DeviceID // of the sizes that have had tickets
+}
+
+// comparePins holds the tip's against the tickets that no view has passed.
+func (s *specification) comparePins(items []epoch.Item) {
+	tip := s.ledger.History.Tip()
+	var want []format.Head
+	for _, size := range slices.Sorted(maps.Keys(s.owners)) {
+		if slices.ContainsFunc(s.owners[size], func(d format.DeviceID) bool { return s.state.Tally.Seen.At(d) < size }) {
+			want = append(want, s.ledger.History.Head(size))
+		}
+	}
+	if got := listedPins(s.ledger); !slices.Equal(got, want) {
+		s.t.Fatalf("at size %d the pins are %v, want %v", tip.Size(), got, want)
+	}
+	for i := range items {
+		s.owners[tip.Size()] = append(s.owners[tip.Size()], items[i].Pinned...)
+	}
+	if owners := s.owners[tip.Size()]; len(owners) > 0 && len(owners)%2 == 0 { // or else the next epoch finds them first
+		if pins := s.ledger.Writer.PinsOf(owners[0]); !slices.Contains(pins, tip.Size()) {
+			s.t.Fatalf("device %d has a ticket at size %d, and the pins %v", owners[0], tip.Size(), pins)
+		}
+	}
 }
 
 // compareLogs holds the undo log that comes of the walks' edits against that of plain tries. It leaves the edits to the checkpoint.
@@ -78,6 +103,9 @@ func (s *specification) apply(items []epoch.Item) {
 	for i := range items {
 		unplaced += len(items[i].Entries)
 	}
+	var foreseeing sync.WaitGroup
+	defer foreseeing.Wait()
+	foreseeing.Go(func() { s.ledger.Writer.Foresee(items) })
 	for _, e := range s.ledger.Writer.Apply(s.ledger.History.Tip().Size(), items) {
 		unplaced -= len(e.Counted)
 		var w merkle.Walk
@@ -100,6 +128,7 @@ func (s *specification) apply(items []epoch.Item) {
 	if unplaced != 0 {
 		s.t.Fatalf("%d structures were left out", unplaced)
 	}
+	s.comparePins(items)
 }
 
 // vouch replays side by side.
@@ -138,7 +167,7 @@ func TestLanesMakeTheHeadersOfTheSerialCode(t *testing.T) {
 			defer func() { l.Close() }()
 			genesis := state.Genesis(team.Policy)
 			s := &specification{t: t, ledger: l, state: state.State{Policy: team.Policy}, header: genesis, results: map[format.Status]int{}}
-			s.logged = l.History.Tip()
+			s.logged, s.owners = l.History.Tip(), map[uint64][]format.DeviceID{}
 			s.voucher = verify.Replayer{Header: genesis, Policy: team.Policy, Async: inBackground}
 
 			dirs := []string{"hot", "a", "a/a", "a/b", "a/b/a", "a/b/a/a", "b", "b/a"}
