@@ -139,6 +139,7 @@ func (r *Replayer) apply(e *proof.Epoch, hashes []format.Hash) error {
 
 	walk := parser.Walk()
 	epoch := before.Begin(walk, &r.Header, line.Head)
+	epoch.Expect(len(e.Counted))
 	err = applyAll(epoch, walk, e.Counted, hashes)
 	if walk.Err() != nil {
 		return badProof(walk.Err().Error())

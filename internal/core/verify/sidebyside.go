@@ -13,8 +13,8 @@ import (
 // Nothing rests on what was foretold: each stretch must end just where the next one began.
 
 const (
-	// maxStretches evens out the work of eight cores.
-	maxStretches = 16
+	// Each stretch takes one part in stretchParts of what is left. So the last ones are short, and eight cores end together.
+	stretchParts, maxStretches = 12, 32
 	// leastStretch is how many changes take longer to apply than another goroutine takes to start.
 	leastStretch = 8
 	// maxSharedWitness bounds the memory of all stretches. Only one at a time has an epoch with a larger witness.
@@ -31,16 +31,16 @@ type hashedEpoch struct {
 // A stretch is some epochs that one goroutine sees to.
 type stretch []hashedEpoch
 
-// divide cuts epochs into stretches of about the same work.
+// divide cuts epochs into stretches, the longest first.
 func (start Async) divide(epochs []hashedEpoch) (stretches []stretch) {
 	left := 0
 	for _, e := range epochs {
 		left += e.work
 	}
-	share := max(left/maxStretches, leastStretch)
 	first, taken := 0, 0
 	for i, e := range epochs {
 		taken, left = taken+e.work, left-e.work
+		share := max((taken+left)/stretchParts, leastStretch)
 		if start != nil && taken >= share && left >= leastStretch && len(stretches)+1 < maxStretches {
 			stretches = append(stretches, epochs[first:i+1])
 			first, taken = i+1, 0
