@@ -76,8 +76,7 @@ func testADeviceThatFloodsItsSessionsGetsFewPins(t *testing.T) {
 // startWithPins starts a node that counts pins which would take an epoch each to make.
 func startWithPins(t *testing.T, pins int) *inproc.Cluster {
 	cluster := inproc.Start(t, 1)
-	cluster.Stop(0) // so that no session is reading the count
-	cluster.Restart(0)
+	cluster.Restart(0) // so that no session is reading the count
 	l := cluster.Frontend(0).Ledger
 	l.Writer.BetweenEntries(func(epoch.PinTable) { l.History.Tip().PinCount += pins })
 	return cluster
