@@ -76,6 +76,7 @@ func (ls *leaser) askFor(h *Hold) {
 		defer ls.mu.Unlock()
 		status, err := ls.holder.acquire(h, nil)
 		ls.acquiringLease = false
+		ls.wakeWaiters()
 		switch {
 		case err == nil && status == format.OK:
 			ls.demand.ObserveLease(h.Path)

@@ -113,7 +113,11 @@ func (ls *leaser) mayBeChangingByLink(e *format.Entry) bool {
 func (ls *leaser) applyToLeases(f *signedOp) {
 	changes := f.op.Update.Changes
 	ls.demand.ObserveOwnChanges(changes)
+	ls.lastOwn = f.saved.Size
 	for _, h := range ls.holder.holds {
+		if h.ownChanges != nil && !h.ending {
+			ls.noteOwnChanges(h, changes)
+		}
 		switch {
 		case h.Kind.IsLock() || h.ending:
 		case slices.ContainsFunc(changes, func(c format.Change) bool { return state.Displaces(&c, h.Path) }):

@@ -74,3 +74,40 @@ func TestHitsOverHTTPStayFreshOnceListed(t *testing.T) {
 		t.Errorf("a deleted entry gave %v", err)
 	}
 }
+
+func TestHitsNeedNoLookupWhileOthersAddEntries(t *testing.T) {
+	skip.Slow(t)
+	c := newCache(t, 1, 1<<30)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	carol := fixture.Must(client.Open(ctx, client.Options{Home: c.Home("carol"), Dial: bench.Delayed(10 * time.Millisecond)}))
+	reader := buildcache.Open(ctx, carol, "/cache", buildcache.Options{Patience: time.Minute, Warn: func(error) {}})
+	writer := c.open("bob", time.Minute)
+	defer func() { c.ok(errors.Join(reader.Close(), writer.Close(), carol.Close(context.Background()))) }()
+	added := 0
+	add := func() (key string) {
+		added++
+		c.ok(writer.Put(ctx, fmt.Sprint(added), strings.NewReader("")))
+		return fmt.Sprint(added)
+	}
+	// awaitLeased reads an entry after each new one, until the servers have had no part in ten hits in a row.
+	awaitLeased := func(key string) {
+		for inARow := 0; inARow < 10; inARow++ {
+			add()
+			before := carol.Status().LeasedReads
+			c.ok(reader.Get(ctx, key, discard))
+			if carol.Status().LeasedReads == before {
+				inARow = -1
+			}
+		}
+	}
+
+	awaitLeased(add())
+	newer := add()
+	awaitLeased(newer) // by the next lease
+
+	c.ok(writer.Delete(ctx, newer))
+	if err := reader.Get(ctx, newer, discard); !errors.Is(err, client.ErrNotExist) {
+		t.Errorf("a deleted entry gave %v", err)
+	}
+}

@@ -73,8 +73,11 @@ func (a *Advisor) WantsPartial(dir format.Path, held iter.Seq[Lease], now time.T
 			return false
 		}
 	}
-	return !now.Before(a.partial.until)
+	return a.AllowsPartial(now)
 }
+
+// AllowsPartial is false for a while after a partial lease was refused or recalled.
+func (a *Advisor) AllowsPartial(now time.Time) bool { return !now.Before(a.partial.until) }
 
 // walkedDir returns the directory in which a read shows its caller to be at work, or nil.
 func (a *Advisor) walkedDir(q *format.Query, f *state.Answer, held iter.Seq[Lease]) format.Path {
