@@ -192,6 +192,16 @@ part_cache() {
   load "cache, first hits" GET "$(<url)"
   load "cache, later hits" GET "$(<url)"
   kill $! && wait $!
+
+  serve alice
+  local writer=$! adding
+  curl --silent --fail --rate 50/s -X PUT --data new "$(<url)/new[1-100000]" &
+  adding=$!
+  serve bob
+  load "cache, hits while 50 entries a second are added" GET "$(<url)"
+  kill $! && wait $!
+  kill "$adding" # which fails if that has ended
+  kill "$writer" && wait "$writer"
 }
 
 part_bazel-remote() {
