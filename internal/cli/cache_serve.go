@@ -13,6 +13,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/buildcache"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 const minSecret = 16
@@ -40,6 +41,9 @@ programs of this account on this machine, and no web page. Others need its secre
 				return err
 			}
 			defer release()
+			if a.hosted == nil { // or else the heap is its host's
+				defer heap.Headroom(32<<20, 100)()
+			}
 			promises := buildcache.NewPromises(a.move.brought, a.move.guest.Luggage)
 			a.move.luggage = promises
 			return a.stayAndMove(cmd, func(serving context.Context, c *client.Client) error {
