@@ -107,6 +107,7 @@ var (
 	errScratch     = fault.ErrScratch
 	errExposed     = fault.ErrExposed
 	errLeased      = fault.ErrLeased
+	errNoRootKeys  = fault.ErrNoRootKeys
 	refusals       = fault.Refusals
 )
 

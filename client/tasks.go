@@ -108,11 +108,6 @@ func plainOrNil(i *Info) *plain.Entry {
 	return new(i.plain())
 }
 
-func (t taskView) QuotaCounters(ctx context.Context, dir format.Path, ids []format.QuotaID) ([]format.Usage, error) {
-	counters, _, err := t.v.quotaCounters(ctx, dir, ids)
-	return counters, err
-}
-
 func (t taskView) Find(ctx context.Context, name string, showsUnprotected bool) (task.Found, error) {
 	return t.v.find(ctx, name, device.ReadRequest{ShowsUnprotected: showsUnprotected})
 }

@@ -3,8 +3,7 @@ package client
 import (
 	"context"
 
-	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/task/usage"
+	"forkguard.dev/forkguard/internal/task/quota"
 )
 
 // Usage is an amount of storage. Bytes adds up the sizes of files and symlinks, each once however
@@ -13,8 +12,6 @@ type Usage struct {
 	Bytes int64 `json:"bytes"`
 	Files int64 `json:"files"`
 }
-
-func publicUsage(u format.Usage) Usage { return Usage{u.Bytes.Clamped(), u.Files.Clamped()} }
 
 // TreeUsage is what is inside a directory, at any depth.
 type TreeUsage struct {
@@ -36,17 +33,17 @@ func (c *Client) Usage(ctx context.Context, path string) (TreeUsage, error) {
 }
 
 func (v *View) Usage(ctx context.Context, path string) (TreeUsage, error) {
-	tree, err := usage.Of(ctx, taskClient{v.client}, taskView{v}, path)
+	tree, err := quota.Count(ctx, taskClient{v.client}, taskView{v}, path)
 	if err != nil {
 		return TreeUsage{}, fail("count", path, err)
 	}
-	return TreeUsage{publicUsage(tree.Total), publicUsages(tree.ByUser), publicUsages(tree.ByDir)}, nil
+	return TreeUsage{Usage(tree.Total), publicUsages(tree.ByUser), publicUsages(tree.ByDir)}, nil
 }
 
-func publicUsages(byName map[string]format.Usage) map[string]Usage {
+func publicUsages(byName map[string]quota.Amount) map[string]Usage {
 	public := make(map[string]Usage, len(byName))
 	for name, u := range byName {
-		public[name] = publicUsage(u)
+		public[name] = Usage(u)
 	}
 	return public
 }

@@ -78,7 +78,6 @@ type View interface {
 	// Diff visits the entries at or below a path that are not [plain.Alike] in another view of the same Client.
 	// With all, it visits those that differ in any way, and the directories above them.
 	Diff(ctx context.Context, to View, name string, all bool, visit func(Difference) error) error
-	QuotaCounters(ctx context.Context, dir format.Path, ids []format.QuotaID) ([]format.Usage, error)
 
 	// These two decrypt nothing. For showsUnprotected, see device.ReadRequest.
 	Find(ctx context.Context, name string, showsUnprotected bool) (Found, error)

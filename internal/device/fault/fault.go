@@ -68,6 +68,7 @@ var (
 var (
 	ErrNotReader   = Because(ErrPermission, "permission denied: not a reader of this directory")
 	ErrBeforeBreak = Because(ErrPermission, "permission denied: that is from before a directory was made private, and this device or token came later")
+	ErrNoRootKeys  = Because(ErrInvalid, `the file system needs root keys first: run "forkguard root init"`)
 	ErrScratch     = Because(ErrExpired, "old contents are not kept in a scratch directory")
 	ErrBarred      = Because(ErrPurged, "%v; if that was cut short, any change of the policy cancels it", format.Barred)
 	ErrExposed     = errors.New("its directory had readers of its own, and has not now: an administrator must first set that rule again")

@@ -21,8 +21,6 @@ type Client interface {
 	// Seal returns once no earlier update of this device can still apply.
 	Seal(ctx context.Context) error
 	MayWrite(ctx context.Context, name string) error
-	QuotasAt(ctx context.Context, dir string) ([]Quota, error)
-	Usage(ctx context.Context, name string) (Usage, error)
 	// Missing returns the blocks that the servers do not hold safely.
 	Missing(ctx context.Context, blocks []format.Hash) ([]format.Hash, error)
 	// Download writes out the contents of a change, and Upload gives it new ones.

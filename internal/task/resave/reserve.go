@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/device/plain"
+	"forkguard.dev/forkguard/internal/task/quota"
 )
 
 // Putting something back takes room. So from the removal of a name until the change
@@ -20,6 +21,25 @@ var errReserved = fault.Because(fault.ErrOverQuota, "a quota would have no room 
 
 // Usage is an amount of storage.
 type Usage struct{ Bytes, Files int64 }
+
+// usage counts what is at a path now.
+func (r *resaver) usage(ctx context.Context, name string) (Usage, error) {
+	now, err := r.ViewOf(ctx, name)
+	if err != nil {
+		return Usage{}, err
+	}
+	tree, err := quota.Count(ctx, r, now, name)
+	return Usage(tree.Total), fault.At("count", name, err)
+}
+
+// quotasAt returns those that would count a new file in dir.
+func (r *resaver) quotasAt(ctx context.Context, dir string) (quotas []Quota, _ error) {
+	found, err := quota.At(ctx, r, dir)
+	for _, q := range found {
+		quotas = append(quotas, Quota{q.Subject, Usage(q.Limit), Usage(*cmp.Or(q.Used, new(quota.Amount)))})
+	}
+	return quotas, fault.At("read quotas of", dir, err)
+}
 
 // A Quota limits a directory, if its Subject is a path, or else a user. A Limit of 0 limits nothing.
 type Quota struct {
@@ -101,7 +121,7 @@ func (r *resaver) checkReserve(ctx context.Context, x *CutOff, freed Usage, chan
 	step := reserve{x.target(): growthOf(changes, freed)}
 	released := reserve{x.target(): r.reserve[x.target()], x.fills: r.reserve[x.fills]}
 	for _, dir := range slices.Compact([]string{path.Dir(x.Path), path.Dir(x.target())}) {
-		quotas, err := r.QuotasAt(ctx, dir)
+		quotas, err := r.quotasAt(ctx, dir)
 		lacksRoom := func(q Quota) bool {
 			used := q.Used.plus(r.staged.under(&q))
 			held, gone, added, grown := r.reserve.under(&q), released.under(&q), x.reserve.under(&q), step.under(&q)

@@ -80,7 +80,7 @@ func (r *resaver) resaveSpan(ctx context.Context, list []CutOff, earlier map[cha
 	if x.untilRefilled == 0 || r.refused[x.key()] != nil {
 		return nil, nil
 	}
-	quotas, err := r.QuotasAt(ctx, path.Dir(x.Path))
+	quotas, err := r.quotasAt(ctx, path.Dir(x.Path))
 	if err == nil && len(quotas) == 0 {
 		return nil, nil
 	}
@@ -287,7 +287,7 @@ func (r *resaver) checkRoomForAll(ctx context.Context, span []CutOff, quotas []Q
 		if x.To == "" {
 			continue
 		}
-		moved, err := r.Usage(ctx, x.Path)
+		moved, err := r.usage(ctx, x.Path)
 		if err != nil && !errors.Is(err, fault.ErrNotExist) && !errors.Is(err, fault.ErrNotDir) {
 			return err
 		}

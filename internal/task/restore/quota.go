@@ -8,6 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/task"
+	"forkguard.dev/forkguard/internal/task/quota"
 )
 
 // A quotaChange is what a restore would do to the usage of one quota.
@@ -73,7 +74,7 @@ func (p *plan) exceededQuotas(ctx context.Context) (exceeded []*format.Quota, _ 
 		p.progress(0)
 	}
 	ids := slices.Sorted(maps.Keys(f.changes))
-	counters, err := p.now.QuotaCounters(ctx, top.Tags, ids)
+	counters, _, err := quota.Counters(ctx, p.client, p.now.Epoch(), top.Tags, ids)
 	if err != nil {
 		return nil, err
 	}

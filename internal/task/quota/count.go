@@ -1,5 +1,4 @@
-// Package usage counts what is inside a directory, as a quota would. It changes nothing.
-package usage
+package quota
 
 import (
 	"context"
@@ -14,12 +13,12 @@ import (
 
 // A Tree is client.TreeUsage.
 type Tree struct {
-	Total         format.Usage
-	ByUser, ByDir map[string]format.Usage
+	Total         Amount
+	ByUser, ByDir map[string]Amount
 }
 
-// Of counts what a view has at a path.
-func Of(ctx context.Context, c task.Client, v task.View, path string) (Tree, error) {
+// Count counts what a view has at a path.
+func Count(ctx context.Context, c task.Client, v task.View, path string) (Tree, error) {
 	top, err := v.Find(ctx, path, false)
 	if err == nil {
 		err = fault.Refusals[top.Status]
@@ -37,23 +36,23 @@ func Of(ctx context.Context, c task.Client, v task.View, path string) (Tree, err
 	} else if err := count.addTree(ctx, v, top.Tags); err != nil {
 		return Tree{}, err
 	}
-	usage := Tree{count.total.Usage, map[string]format.Usage{}, map[string]format.Usage{}}
+	usage := Tree{amountOf(count.total.Usage), map[string]Amount{}, map[string]Amount{}}
 	for id, used := range count.byUser {
-		usage.ByUser[count.policy.Users[id].Name] = used.Usage
+		usage.ByUser[count.policy.Users[id].Name] = amountOf(used.Usage)
 	}
 	for tag, dir := range count.byDir {
 		name, err := decrypt(dir.name, tag)
 		if err != nil {
 			name = secret.StandIn(tag)
 		}
-		usage.ByDir[name] = dir.Usage
+		usage.ByDir[name] = amountOf(dir.Usage)
 	}
 	return usage, nil
 }
 
-// CountBases sets the Base of quotas that are in force. That is what a quota counts
+// countBases sets the Base of quotas that are in force. That is what a quota counts
 // in some state less its counter in the same state, so later updates do not matter.
-func CountBases(ctx context.Context, c task.Client, quotas []format.Quota) error {
+func countBases(ctx context.Context, c task.Client, quotas []format.Quota) error {
 	view, err := c.ViewOf(ctx, "/")
 	if err != nil {
 		return err
@@ -62,7 +61,7 @@ func CountBases(ctx context.Context, c task.Client, quotas []format.Quota) error
 	for _, q := range quotas {
 		ids = append(ids, q.ID)
 	}
-	counters, err := view.QuotaCounters(ctx, nil, ids)
+	counters, _, err := Counters(ctx, c, view.Epoch(), nil, ids)
 	if err != nil {
 		return err
 	}
