@@ -221,4 +221,5 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [rewriting-the-manual](rewriting-the-manual.md): what stays in the manual, and what goes into spec/.
 - [earlier-releases](earlier-releases.md): what the two releases up to 2f4f95cf changed.
 - [one-queue-for-ci](one-queue-for-ci.md): how CI fills the machine, and why compiling took longer than testing.
-- [tasks-outside-the-client](tasks-outside-the-client.md): what left the trusted code, and what could not.
+- [tasks-outside-the-client](tasks-outside-the-client.md): restores, purges and saving again leave the trusted code.
+- [less-to-trust](less-to-trust.md): so does what only carries, paces or reports; why administration cannot.

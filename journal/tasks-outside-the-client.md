@@ -1,6 +1,6 @@
 # Restores, purges and saving again leave the client
 
-Date: 2027-01-10. Status: current. **The aim of 45,000 trusted lines is missed.**
+Date: 2027-01-10. Status: current, but [less-to-trust](less-to-trust.md) has gone further than its last estimate. **The aim of 45,000 trusted lines is missed.**
 
 **The problem.** A client's safety rested on 57,660 lines, of which 21,320 were package `client`. The manual said 45,812.
 Code that runs once a year, such as saving again after a fork, could reach every key and field of a `Client`.
