@@ -45,9 +45,9 @@ func TestAnOpenBugThatDoesNotShowIsReported(t *testing.T) {
 	var out strings.Builder
 	r := newReport(&out)
 	for name, v := range map[string]verdict{
-		"script":      judgeScript(0, true),
+		"script":      judgeScript(0, "", true),
 		"TestFixed":   judgeOpenBug(0, "=== RUN   TestFixed\n--- PASS: TestFixed (0s)\n"),
-		"stillScript": judgeScript(1, true),
+		"stillScript": judgeScript(1, "THE BUG SHOWED: so", true),
 		"TestStill":   judgeOpenBug(1, "THE BUG SHOWED: so"),
 	} {
 		r.add(result{job: &job{stage: "scenarios", name: name}, verdict: v})
@@ -57,7 +57,8 @@ func TestAnOpenBugThatDoesNotShowIsReported(t *testing.T) {
 	if err != nil || !strings.Contains(listed, "scenarios script") || !strings.Contains(listed, "TestFixed") || strings.Contains(strings.ToLower(listed), "still") {
 		t.Errorf("the run ended with %v, and the output:\n%s", err, &out)
 	}
-	for _, v := range []verdict{judgeScript(2, true), judgeScript(1, false), judgeOpenBug(1, "--- FAIL: TestX"), judgeOpenBug(0, "\n--- SKIP: TestX")} {
+	for _, v := range []verdict{judgeScript(2, "", true), judgeScript(1, "Traceback", true), judgeScript(1, "THE BUG SHOWED: so", false),
+		judgeOpenBug(1, "--- FAIL: TestX"), judgeOpenBug(0, "\n--- SKIP: TestX")} {
 		if v != failed {
 			t.Errorf("a failed set-up, or a new bug, has the verdict %q", v)
 		}
@@ -83,13 +84,45 @@ func TestTheLongestJobsStartWhileThereIsRoom(t *testing.T) {
 		}
 	}
 	expect(load{shortOfMemory: true}, "long")
-	expect(load{busyCores: 4}, "middling")
+	expect(load{busyCores: 4}, "")
+	expect(load{stolenCores: 2}, "")
+	expect(load{}, "middling")
 	expect(load{}, "") // the next usually takes two cores
 	clear(q.running)
 	expect(load{}, "wide short")
 	expect(load{}, "")
 	clear(q.running)
 	expect(load{}, "lone")
+}
+
+func TestALoneJobWaitsForCompanyOnlyIfItsCoresAreTaken(t *testing.T) {
+	q := queue{cores: 32, most: 64, running: map[*job]time.Time{}}
+	q.add([]*job{{class: lone}, {class: lone}, {class: lone}})
+	now := time.Now()
+	crowded := load{busyCores: 16, stolenCores: 12}
+	if q.take(now, crowded) == nil || q.take(now, crowded) != nil {
+		t.Error("on a crowded machine, just one must run at a time")
+	}
+	if q.take(now, load{busyCores: 8}) == nil {
+		t.Error("a second does not start beside the first, with 24 cores idle")
+	}
+}
+
+func TestStolenTimeIsRememberedAfterABurst(t *testing.T) {
+	m := meter{cores: 10}
+	at := ticks{idle: 1}
+	m.add(at)
+	for range 20 {
+		at.user, at.stolen = at.user+5, at.stolen+5
+		m.add(at)
+	}
+	for range 20 {
+		at.idle += 10
+		m.add(at)
+	}
+	if l := m.load; l.stolenCores < 4 || l.busyCores > 1 {
+		t.Errorf("two seconds after half of the cores were stolen, the load is %+v", l)
+	}
 }
 
 func TestTheUsualTimesCanBeRead(t *testing.T) {

@@ -51,11 +51,13 @@ type result struct {
 	verdict verdict
 	output  string
 	cost    cost
+	load    string // of the whole machine, while the job ran
 }
 
 func (j *job) run(ctx context.Context, work string) result {
+	before := readTicks()
 	code, output, spent := j.execute(ctx, work)
-	r := result{job: j, verdict: passed, output: output, cost: spent}
+	r := result{job: j, verdict: passed, output: output, cost: spent, load: describe(before, readTicks())}
 	if j.judge != nil {
 		r.verdict = j.judge(code, output)
 	} else if code != 0 {

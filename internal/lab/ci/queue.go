@@ -5,13 +5,17 @@ package main
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 )
 
 const (
-	// fullness is the share of the cores beyond which no job starts. The rest is for bursts, and for fillers.
-	fullness = 0.92
+	// fullness is the share of the cores beyond which no job starts. The rest is kept for
+	// what cannot wait, such as a lease's renewal. Fillers use it meanwhile.
+	fullness = 0.875
+	// loneCores is how many cores a job has that runs alone.
+	loneCores = 8
 	// rampTime is how long it takes measurements to show a new job's load.
 	rampTime = 500 * time.Millisecond
 )
@@ -49,7 +53,7 @@ func (q *queue) run(ctx context.Context, s *scratch, r *report) {
 	q.add(nil)
 	ended := make(chan result)
 	tick, logTick := time.Tick(100*time.Millisecond), time.Tick(15*time.Second)
-	var m meter
+	m := meter{cores: q.cores}
 	for len(q.waiting)+len(q.running) > 0 {
 		for j := q.take(time.Now(), m.load); j != nil; j = q.take(time.Now(), m.load) {
 			j.env = append(j.env, "TMPDIR="+s.folder(j.files))
@@ -112,16 +116,15 @@ func (q *queue) choose(now time.Time, l load) int {
 	if len(q.running) >= q.most {
 		return -1
 	}
+	cores := q.cores - l.stolenCores
 	if i := first(build, filler); i >= 0 && float64(count[build]+count[filler]) < q.cores/2 {
 		return i
 	}
 	if i := first(timed, wide); i >= 0 {
 		against := count[timed] + count[wide]
-		fits := reserved+q.waiting[i].needs() <= fullness*q.cores && !l.shortOfMemory
-		hasRoom := l.busyCores+young < fullness*q.cores
-		// So many run whatever else loads the machine, builds included.
-		tooFew := float64(against) < q.cores/2
-		if against == 0 || fits && (hasRoom || tooFew) {
+		fits := reserved+q.waiting[i].needs() <= fullness*cores && !l.shortOfMemory
+		hasRoom := l.busyCores+young < fullness*cores
+		if against == 0 || fits && hasRoom {
 			return i
 		}
 		return -1
@@ -130,7 +133,8 @@ func (q *queue) choose(now time.Time, l load) int {
 	if !onlyLoneLeft || besideLone > q.cores/8 || count[build] > 0 {
 		return -1
 	}
-	if count[lone] > 0 && float64(count[lone]+1)*8 > q.cores { // each has eight cores, or else the whole machine
+	taken := max(float64(count[lone]*loneCores), l.busyCores)
+	if count[lone] > 0 && taken+loneCores > math.Round(cores) {
 		return -1
 	}
 	return first(lone)

@@ -72,7 +72,7 @@ func (r *report) add(e result) {
 	}
 	if e.verdict == failed {
 		lines := strings.Split(strings.TrimSpace(chatter.ReplaceAllString(e.output, "")), "\n")
-		r.causes[name] = causesIn(lines)
+		r.causes[name] = append(slices.Clone(causesIn(lines)), "the machine meanwhile: "+e.load)
 		if len(lines) > 2*linesShown {
 			lines = slices.Concat(lines[:linesShown], []string{"[...]"}, lines[len(lines)-linesShown:])
 		}

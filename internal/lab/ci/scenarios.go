@@ -18,6 +18,11 @@ const (
 	loneMark    = "# Runs alone: " // and why
 )
 
+// shownMark comes before what a test of an open bug has seen.
+const shownMark = "THE BUG SHOWED: "
+
+const scriptFolder = "internal/lab/scenarios/"
+
 var limited = []string{"timeout", "--kill-after", "30", "420"}
 
 // scenarios returns a short job, after which the scripts and the Go tests of open bugs run.
@@ -38,24 +43,25 @@ func (p *plan) scenarios() ([]*job, error) {
 	if len(all) == 0 {
 		return nil, nil
 	}
-	// One script builds an old release, and has no network to fetch its modules with.
-	script := `git archive ee36c88 go.mod go.sum | tar -xC "$0" --one-top-level=old && go -C "$0/old" mod download`
+	// Some scripts build an old release, and have no network to fetch its modules with.
+	script := `for old in ee36c88 2f4f95cf; do git archive $old go.mod go.sum | tar -xC "$0" --one-top-level=$old && go -C "$0/$old" mod download || exit; done`
 	return []*job{{stage: "build", name: "old modules", class: build, usual: cost{wall: time.Hour}, args: []string{"sh", "-c", script, p.scratch.work},
 		then: func(string) []*job { return all }}}, nil
 }
 
 func (p *plan) scripts(program string) (jobs []*job, err error) {
-	paths, _ := filepath.Glob("internal/lab/scenarios/*.sh")
-	for _, path := range paths {
+	atTop, _ := filepath.Glob(scriptFolder + "*.sh")
+	inFolders, _ := filepath.Glob(scriptFolder + "*/*.sh")
+	for _, path := range slices.Concat(atTop, inFolders) {
 		text, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
 		lines := strings.Split(string(text), "\n")
 		isOpen := slices.Contains(lines, openBugMark)
-		j := job{stage: "scenarios", name: strings.TrimSuffix(filepath.Base(path), ".sh"), files: onDisk, ownMounts: true,
+		j := job{stage: "scenarios", name: strings.TrimSuffix(strings.TrimPrefix(path, scriptFolder), ".sh"), files: onDisk, ownMounts: true,
 			args:  slices.Concat(limited, []string{"bash", path, program}),
-			judge: func(code int, _ string) verdict { return judgeScript(code, isOpen) }}
+			judge: func(code int, output string) verdict { return judgeScript(code, output, isOpen) }}
 		if slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, loneMark) }) {
 			j.class = lone
 		}
@@ -65,8 +71,9 @@ func (p *plan) scripts(program string) (jobs []*job, err error) {
 }
 
 // judgeScript takes 0 to mean that the program behaved, 1 that it did not, 77 that this machine
-// could not test it, and anything else that the set-up failed.
-func judgeScript(code int, isOpen bool) verdict {
+// could not test it, and anything else that the set-up failed. A failed command gives 1 too,
+// so an open bug has shown only if the script says so.
+func judgeScript(code int, output string, isOpen bool) verdict {
 	switch {
 	case code == 77:
 		return notTested
@@ -74,7 +81,7 @@ func judgeScript(code int, isOpen bool) verdict {
 		return bugNotShown
 	case code == 0:
 		return passed
-	case code == 1 && isOpen:
+	case code == 1 && isOpen && strings.Contains(output, shownMark):
 		return bugShown
 	default:
 		return failed
@@ -108,7 +115,7 @@ func (p *plan) openBugs() (jobs []*job, err error) {
 
 func judgeOpenBug(code int, output string) verdict {
 	switch {
-	case strings.Contains(output, "THE BUG SHOWED: "):
+	case strings.Contains(output, shownMark):
 		return bugShown
 	case code == 0 && strings.Contains(output, "\n--- PASS: "):
 		return bugNotShown

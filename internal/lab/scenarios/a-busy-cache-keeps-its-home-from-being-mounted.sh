@@ -12,4 +12,4 @@ if [ -z "${CONTROL:-}" ]; then
   for _ in $(seq 100); do [ -e $T/busy ] && break; sleep .1; done
 fi
 "$FG" --home $C/users/bob --timeout 5s mount $T/bob 2>$T/bob.log & mount=$!; PIDS="$PIDS $!"; disown
-until mountpoint -q $T/bob; do kill -0 $mount 2>/dev/null || { cat $T/bob.log; exit 1; }; sleep .1; done
+until mountpoint -q $T/bob; do kill -0 $mount 2>/dev/null || shows "$(cat $T/bob.log)"; sleep .1; done

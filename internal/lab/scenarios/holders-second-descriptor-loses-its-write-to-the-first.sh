@@ -18,8 +18,11 @@ if not control:
 second = os.open(bob, os.O_RDWR)
 fcntl.flock(first, fcntl.LOCK_EX)
 os.pwrite(first, b"aaaaaaaa", 0)
-os.pwrite(second, b"bb", 4)
-fcntl.flock(first, fcntl.LOCK_UN)
-os.close(first); os.close(second)
-sys.exit(open(alice).read() != "aaaabbaa")
+try:
+    os.pwrite(second, b"bb", 4)
+    fcntl.flock(first, fcntl.LOCK_UN)
+    os.close(first); os.close(second)
+except OSError as failure:
+    sys.exit(f"THE BUG SHOWED: {failure}")
+if open(alice).read() != "aaaabbaa": sys.exit("THE BUG SHOWED: a write is lost")
 PY

@@ -14,4 +14,4 @@ keys=$C/root-key:$C/recovery-key:$T/new-root
 by $keys as carol resume $(as carol resume) 2>$T/said || { cat $T/said; exit 1; }
 as alice root list >$T/list 2>&1 || exit 2
 [ $(($(wc -l <$T/list) - 2)) -gt $(awk '/must sign/ { print $1 }' $T/list) ] && exit 0
-cat $T/list; echo "BUG: losing one root key now loses them all"; exit 1
+cat $T/list; shows "losing one root key now loses them all"

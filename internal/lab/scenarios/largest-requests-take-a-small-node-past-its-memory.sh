@@ -12,4 +12,4 @@ $T/largest $C/users/{alice,bob,c,d,e,f} || exit 2
 most=$(awk '/VmHWM/ { peak = $2 } /RssFile/ { print int((peak - $2) / 1024) }' /proc/$(cat $C/nodes/0/pid)/status)
 echo "under a cap of $cap MiB, the node held $most MiB"
 as bob ls / || exit 2
-[ $most -le $cap ]
+[ $most -le $cap ] || shows "the node is past its memory"

@@ -6,4 +6,4 @@
 mount_as alice --at old
 "$FG" --home $C/users/alice --timeout 5s mount $T/m 2>$T/log & MOUNT=$!; PIDS="$PIDS $!"; disown
 until mountpoint -q $T/m || [ ! -e /proc/$MOUNT ]; do sleep .05; done
-mountpoint -q $T/m || { cat $T/log; exit 1; }
+mountpoint -q $T/m || shows "$(cat $T/log)"

@@ -6,4 +6,4 @@
 fill() { mkdir $T/q/$1 && (cd $T/q/$1 && seq 4100 | xargs touch) && echo text >$T/q/$2; }
 fill one other && as alice put -r $T/q /q && as alice quota set --files 4102 /q || exit 2
 rm -r $T/q/*; fill other one || exit 2
-as alice put -r --delete $T/q /q 2>$T/said || { tail -n 1 $T/said; exit 1; }
+as alice put -r --delete $T/q /q 2>$T/said || shows "$(tail -n 1 $T/said)"

@@ -15,4 +15,4 @@ cat $T/written; echo Bob >$T/new; cp $T/new $T/bob/f; copied=$?
 : >$T/unlock
 [ $copied = 0 ] || exit 2
 got=$(cat $T/bob/f); echo "Alice's program ended with $closed, and the file holds $got"
-[ $closed = 0 ] && [[ $got = Alice || $got = Bob ]]
+[ $closed = 0 ] && [[ $got = Alice || $got = Bob ]] || shows "a rewrite has failed"

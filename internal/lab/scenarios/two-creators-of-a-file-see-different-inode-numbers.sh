@@ -13,4 +13,4 @@ for db in [sqlite3.connect(path, timeout=120, isolation_level=None) for path in 
     db.close()
 PY
 alice=$(stat -c %i $T/alice/d/db) && bob=$(stat -c %i $T/bob/d/db) || exit 2
-[ $alice = $bob ] || { echo "Alice sees inode $alice, and Bob $bob"; exit 1; }
+[ $alice = $bob ] || shows "Alice sees inode $alice, and Bob $bob"
