@@ -4,7 +4,7 @@
 // If this test fails, a format has changed. Teach the code to read the old one, and
 // freeze the new one beside it under a new name:
 //
-//	go test ./internal/lab/frozen -freeze v11
+//	go test ./internal/lab/frozen -freeze v12
 //
 // v1 and v2 are from before lapsing leases and signed grants. Only from v2 on do the
 // history, the state and a journal hold leases and locks. From v4 on, a note has a resumption
@@ -12,7 +12,7 @@
 // path, a note has its lineage, and an invitation and a newcomer's settings have an endorsement.
 // From v6 on, those and the homes have certificates, and a note lists the nodes that its author knows.
 // From v7 on, a charter replaces all of those, and the ledger is at version 5. From v8 on, epochs and notes have pins.
-// v9 is of c5aac43, and v10 of 2f4f95cf.
+// v9 is of c5aac43, v10 of 2f4f95cf, and v11 of 250a4590.
 package frozen
 
 import (

@@ -17,6 +17,11 @@
 #   c/users/job    the folder of a job that has saved under the token
 #   token          unattended, for /out. reader is a countersigned, read-only one, and revoked has been revoked
 #   expiry         when those end, in seconds since 1970
+#
+# From 250a4590 on, it also has:
+#
+#   disks          two further disks of node 0, and one of node 2
+#   folder         which carol syncs with /synced. Since her last sync she has edited "mine" and deleted "dropped", and ada has edited "theirs"
 . "$(dirname "$0")/runbook.bash"
 archive=$(realpath "${2:?usage: $0 PATH-OF-forkguard ARCHIVE}")
 set -e
@@ -27,7 +32,15 @@ enrol() {
   ada approve --fingerprint "$(grep -oE '[0-9a-f]{4}(-[0-9a-f]{4})+' $T/joining | head -n 1)" $T/request
 }
 
+# give_disks N NAME...
+give_disks() {
+  local n=$1 name; shift
+  for name; do mkdir -p $T/disks/$name && "$FG" node init-disk $T/n$n $T/disks/$name; done
+  sed -i "1i disks = [$(printf "\"$T/disks/%s\"," "$@")]" $T/n$n/node.toml
+}
+
 found 0 1
+give_disks 0 a b
 start 0 1
 ready 0 1
 for user in bob carol eve gil; do enrol $user; done
@@ -66,6 +79,7 @@ python3 -c 'import os, sys; os.setxattr(sys.argv[1], "user.colour", b"blue")' $T
 ada snapshot add start
 
 add 2
+give_disks 2 c
 start 2
 ready 2
 ada revoke eve
@@ -83,6 +97,13 @@ as bob token create --ttl 365d --countersigned --read-only /out >$T/reader
 as gil token create --ttl 365d --unattended /out >$T/revoked
 as gil token revoke "$(as gil token list --user gil --json | grep -oP '"id": *"\K[^"]+')"
 echo built | FORKGUARD_TOKEN=$(cat $T/token) as job put - /out/result
+
+mkdir -p $T/folder/dir
+for name in mine theirs dropped dir/same; do echo synced >$T/folder/$name; done
+as carol sync $T/folder /synced
+echo edited >$T/folder/mine
+rm $T/folder/dropped
+echo edited | ada put - /synced/theirs
 
 as carol cat /plan
 as carol note >$T/note
@@ -113,4 +134,4 @@ crash 1 || true
 stop 0 2
 
 rm -rf $C/users/*/cache
-XZ_OPT=--lzma2=dict=256MiB tar -cJSf "$archive" --owner=0 --group=0 -C $T n0 n1 n2 backup c/users genesis note invitation request joining sums log token reader revoked expiry
+XZ_OPT=--lzma2=dict=256MiB tar -cJSf "$archive" --owner=0 --group=0 -C $T n0 n1 n2 disks folder backup c/users genesis note invitation request joining sums log token reader revoked expiry

@@ -1,7 +1,10 @@
 # Sourced, in place of runbook.bash, by the scripts that go on from what freeze.bash has written.
 . "$(dirname "$0")/runbook.bash"
 
-thaw() { tar -xf "$(dirname "$0")/../frozen/testdata/cluster-$1.tar.xz" --no-same-owner -C $T || exit 2; }
+thaw() {
+  tar -xf "$(dirname "$0")/../frozen/testdata/cluster-$1.tar.xz" --no-same-owner -C $T || exit 2
+  sed -i -E "/^disks/ s,\"[^\"]*/disks/,\"$T/disks/,g" $T/n?/node.toml
+}
 # The home remembers where its root key was when it was frozen.
 export FORKGUARD_ROOT_KEY=$C/users/ada.root-key
 # holds USER PATH TEXT [FLAG...]
@@ -47,4 +50,64 @@ work_goes_on() {
   as bob note | as carol compare - || bug "two honest notes are not consistent"
   all_is_there
   as bob audit || bug "the audit fails"
+}
+
+# job TOKEN HOME COMMAND...
+job() { FORKGUARD_TOKEN=$(cat $T/$1) as "${@:2}"; }
+# tokens_work: in the old job's folder, and in an empty one. No token lasts for over a year, and then it must say so.
+tokens_work() {
+  ! job revoked other --timeout 5s ls /out || bug "a revoked token works again"
+  if [ $(date +%s) -gt $(cat $T/expiry) ]; then
+    job token job ls /out 2>&1 | grep -Eq 'result|expired' || bug "an old token is not understood"
+    return
+  fi
+  echo $1 | job token job put - /out/$1 || bug "the old job cannot save"
+  [ "$(job token $1 cat /out/result /out/$1 | xargs)" = "built $1" ] || bug "a new job cannot read"
+  [ "$(job reader $1 cat /out/$1)" = $1 ] || bug "a countersigned job cannot read"
+  ! echo forged | job reader $1 put - /out/$1 || bug "a read-only token can write"
+}
+
+# cluster_goes_on is for the archives from 2f4f95cf on, once their nodes are ready.
+cluster_goes_on() {
+  as bob compare $T/note || bug "an old note is not consistent"
+  as bob stat /pending >/dev/null || bug "the pending update is lost"
+  holds carol /late "after the backup"
+
+  [ "$(as gil ls /deferred | xargs)" = "dir log" ] || bug "the deferred changes are not saved"
+  holds carol /deferred/dir/moved one
+  holds carol /deferred/log two
+  [ ! -e $C/users/gil/unsaved ] || bug "a deferred change was set aside"
+
+  holds gil /out/result built
+  ! as carol cat /out/result || bug "a group's directory is open to all"
+  ! head -c 2M /dev/urandom | as gil put - /out/large || bug "the quota is gone"
+  as ada cat /leak --at "$(as ada log /leak | awk '$5 == "write" { print $1 }')" 2>&1 | grep -q purged || bug "a purge is forgotten"
+
+  all_that_was_frozen_is_there
+  mount_as gil # With carol's mount, that makes two users who countersign.
+  tokens_work before
+  work_goes_on
+  tokens_work after # Enrolling has brought in the newest rules.
+  "$FG" node backup $T/n0 $T/backup || bug "the old backup cannot be brought up to date"
+}
+
+# backup_is_restored is for the archives from 2f4f95cf on.
+backup_is_restored() {
+  local n user
+  for n in 0 1 2; do
+    empty $n
+    "$FG" node restore $T/n$n $T/backup || bug "node $n cannot be restored"
+  done
+  start 0 1 2
+  ready 0 1 2
+
+  ada ls /
+  [ $? = 4 ] || bug "the administrator misses her last save, and raises no alarm"
+  as bob ls /
+  [ $? = 4 ] || bug "bob has seen that save, and raises no alarm"
+  ada resume "$(ada resume)" || bug "the administrator cannot resume"
+  for user in ada bob; do as $user recover --save-again || bug "$user cannot recover"; done
+  holds carol /late "after the backup"
+  all_that_was_frozen_is_there
+  work_goes_on
 }
