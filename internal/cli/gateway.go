@@ -39,8 +39,10 @@ its secret. Nothing can be changed without --write.`,
 				return err
 			}
 			defer release()
+			locks := gateway.NewLocks(a.move.brought, a.move.guest.Luggage)
+			a.move.luggage = locks
 			return a.stayAndMove(cmd, func(ctx context.Context, c *client.Client) error {
-				return a.serveGateway(ctx, c, top, &port, options)
+				return a.serveGateway(ctx, c, top, &port, locks, options)
 			})
 		},
 	}
@@ -50,7 +52,7 @@ its secret. Nothing can be changed without --write.`,
 	return cmd
 }
 
-func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, port *guardedPort, options gateway.Options) error {
+func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, port *guardedPort, locks *gateway.Locks, options gateway.Options) error {
 	if !a.move.hasHappened {
 		starting, cancel := context.WithTimeout(ctx, a.timeout)
 		defer cancel()
@@ -79,7 +81,7 @@ func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, po
 		}
 		return a.checkNoLoss(ctx, c)
 	}
-	g := gateway.New(c, top, options)
+	g := gateway.New(c, top, locks, options)
 	err = server.Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer a.move.holdOff()()
 		g.Serve(w, r, server.Prefix(r))

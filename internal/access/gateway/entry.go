@@ -22,21 +22,40 @@ type entry struct {
 	path string // with no symlink
 }
 
+// A sight is what was at a path.
+type sight struct {
+	info client.Info
+	err  error
+}
+
+func (s sight) isLike(other sight) bool {
+	return s.info.Version == other.info.Version && s.info.Tree == other.info.Tree && (s.err == nil) == (other.err == nil)
+}
+
+// forget has the exchange look anew.
+func (x *exchange) forget() { x.found, x.sights = map[string]entry{}, map[string]sight{} }
+
+// stat looks at each path once, so that a request's conditions and its plan agree on what is there.
+func (x *exchange) stat(ctx context.Context, at string) (client.Info, error) {
+	s, isKnown := x.sights[at]
+	if !isKnown {
+		s.info, _, s.err = x.client.Probe(ctx, at, x.request.Method == "GET")
+		x.sights[at] = s
+		x.patience.Advanced(0)
+	}
+	return s.info, s.err
+}
+
 // find follows symlinks. If only the last name is missing, the entry has the path at which it would be.
 func (x *exchange) find(name string) (entry, error) {
 	if found, isKnown := x.found[name]; isKnown {
 		return found, nil
 	}
-	stat := func(ctx context.Context, name string) (client.Info, error) {
-		defer x.patience.Advanced(0)
-		info, _, err := x.client.Probe(ctx, name, x.request.Method == "GET")
-		return info, err
-	}
 	found := entry{name: name, path: name}
 	var err error
-	found.Info, err = stat(x.ctx, name)
+	found.Info, err = x.stat(x.ctx, name)
 	if errors.Is(err, client.ErrNotDir) || err == nil && found.Mode.Type() == fs.ModeSymlink {
-		found.path, found.Info, err = links.Follow(x.ctx, x.client, stat, x.top, name)
+		found.path, found.Info, err = links.Follow(x.ctx, x.client, x.stat, x.top, name)
 	}
 	if err == nil {
 		x.found[name] = found
@@ -44,13 +63,29 @@ func (x *exchange) find(name string) (entry, error) {
 	return found, err
 }
 
-// place returns the path of a name, and follows all symlinks but one that it ends in.
-func (x *exchange) place(name string) (string, error) {
-	if name == x.top {
-		return name, nil
+// findOrPlace is find for a name that may be new.
+func (x *exchange) findOrPlace(name string) (found entry, isThere bool, err error) {
+	found, err = x.find(name)
+	if errors.Is(err, client.ErrNotExist) && found.path != "" {
+		return entry{name: name, path: found.path}, false, nil
 	}
-	dir, err := x.find(path.Dir(name))
-	return path.Join(dir.path, path.Base(name)), err
+	return found, err == nil, err
+}
+
+// findItself is findOrPlace that does not follow a symlink which the name ends in.
+func (x *exchange) findItself(name string) (found entry, isThere bool, err error) {
+	found = entry{name: name, path: name}
+	if name != x.top {
+		dir, err := x.find(path.Dir(name))
+		if err != nil {
+			return entry{}, false, err
+		}
+		found.path = path.Join(dir.path, path.Base(name))
+	}
+	if found.Info, err = x.stat(x.ctx, found.path); errors.Is(err, client.ErrNotExist) {
+		return found, false, nil
+	}
+	return found, err == nil, err
 }
 
 // isAbsence reports whether an error says no more than that a name leads to nothing that may be served.

@@ -37,7 +37,7 @@ func newSite(t *testing.T, options Options) *site {
 	if options.Patience == 0 {
 		options.Patience = time.Minute
 	}
-	g := New(lab.Client("bob"), "/pub", options)
+	g := New(lab.Client("bob"), "/pub", NewLocks(nil, nil), options)
 	s.server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.Serve(w, r, "/secret") }))
 	t.Cleanup(s.server.Close)
 	return s

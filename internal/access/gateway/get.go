@@ -138,6 +138,8 @@ func (x *exchange) getListing(w http.ResponseWriter, dir entry) error {
 		return err
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	// This page has no script, and keeps its origin so that a browser does not take its links for another site's.
+	w.Header().Set("Content-Security-Policy", "sandbox allow-same-origin; default-src 'none'; frame-ancestors 'none'")
 	x.request.Header.Del("Range") // Parts of two listings would look like one.
 	http.ServeContent(w, x.request, "", time.Time{}, bytes.NewReader(page.Bytes()))
 	return nil
