@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/sys/stall"
 )
 
 // If the object store fails for one node, it may still work for the others. So that node
@@ -25,7 +26,7 @@ func (s *Store) delegatePut(ctx context.Context, blocks [][]byte) error {
 		if err := s.fetcher.Put(ctx, batch); err != nil {
 			return err
 		}
-		noteProgress(ctx)
+		stall.Progress(ctx)
 	}
 	return nil
 }
@@ -83,7 +84,7 @@ func (s *Store) delegateMissing(ctx context.Context, hs []format.Hash) (missing 
 		if err != nil {
 			return nil, err
 		}
-		noteProgress(ctx)
+		stall.Progress(ctx)
 		missing = append(missing, more...)
 	}
 	return missing, nil

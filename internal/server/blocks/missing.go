@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/sys/stall"
 )
 
 // copyCountTimeout is how long Missing waits when several nodes are silent. Calling
@@ -108,7 +109,7 @@ func (s *Store) missing(ctx context.Context, hs []format.Hash) (missing []format
 		if err != nil {
 			return nil, err
 		}
-		noteProgress(ctx)
+		stall.Progress(ctx)
 		unasked = unasked[len(batch):]
 		for i, h := range batch {
 			if !held[i] {

@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
+	"forkguard.dev/forkguard/internal/sys/stall"
 )
 
 // spareAfter is how long a put waits before it also tries a spare node. One
@@ -49,7 +50,7 @@ func (s *Store) put(ctx context.Context, blocks []pack.Block, loan *bufpool.Buff
 		if err != nil {
 			return err
 		}
-		noteProgress(ctx)
+		stall.Progress(ctx)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
+	"forkguard.dev/forkguard/internal/sys/stall"
 )
 
 // S3Config puts the blocks in an object store. It must be the same on all nodes.
@@ -151,7 +152,7 @@ func (s *Store) putObject(ctx context.Context, h format.Hash, block []byte, entr
 		usual.Store((15*usual.Load() + int64(time.Since(began))) / 16)
 	}
 	s.remote.failing.Store(false)
-	noteProgress(ctx)
+	stall.Progress(ctx)
 	s.cacheOnDisk(h, block)
 	return nil
 }
@@ -172,7 +173,7 @@ func (s *Store) claimRemote(ctx context.Context, names blockrpc.Names, copies []
 			if err != nil {
 				return err
 			}
-			noteProgress(ctx)
+			stall.Progress(ctx)
 			if held[i] || copies[i].nodes == 0 {
 				return nil
 			}

@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/sys/stall"
 )
 
 // An owner gets this long to tell sizes, before the next is asked.
@@ -29,7 +30,7 @@ func (s *Store) Sizes(ctx context.Context, hs []format.Hash) ([]uint32, error) {
 		for rank := 0; rank < blockrpc.Replicas && s.remote == nil; rank++ {
 			s.askSizes(ctx, rank, hs[start:end], sizes[start:end])
 		}
-		noteProgress(ctx)
+		stall.Progress(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
@@ -95,7 +96,7 @@ func (s *Store) askSizes(ctx context.Context, rank int, hs []format.Hash, sizes 
 }
 
 func (s *Store) fetchSize(ctx context.Context, h format.Hash) (uint32, error) {
-	defer noteProgress(ctx)
+	defer stall.Progress(ctx)
 	if s.remote != nil {
 		if size, err := s.remote.Size(ctx, h); err == nil {
 			return size, nil

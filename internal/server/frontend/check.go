@@ -9,7 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
-	"forkguard.dev/forkguard/internal/server/blocks"
+	"forkguard.dev/forkguard/internal/sys/stall"
 )
 
 // Before an update is ordered, a node stores the blocks that it brings and looks for those
@@ -115,7 +115,7 @@ func (s *session) runCheck(ctx context.Context, c *blockCheck, v *save, carried 
 	c.historySize = f.Ledger.History.Tip().Size()
 	c.storedDirectly = len(v.entry.Blocks) > 0 && f.Blocks.Throttle(ctx, v.entry.Blocks)
 	s.workers.Go(func() { s.watchCheck(c) })
-	ctx = blocks.WithProgress(ctx, c.step)
+	ctx = stall.OnProgress(ctx, c.step)
 	var missing []format.Hash
 	search := blockSearch{policy: f.policy(), limit: maxUpdateBlocks, step: c.step} // a later bar makes the update void
 	isIndexed := slices.ContainsFunc(v.entry.Structure.Update.Changes, indexed)
