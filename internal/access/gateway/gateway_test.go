@@ -70,8 +70,9 @@ func (s *site) send(request string, body io.Reader, headers ...string) (*http.Re
 		return nil, err
 	}
 	for _, header := range headers {
-		key, value, _ := strings.Cut(header, ": ")
-		r.Header.Set(key, value)
+		if key, value, isGiven := strings.Cut(header, ": "); isGiven {
+			r.Header.Set(key, value)
+		}
 	}
 	return s.server.Client().Transport.RoundTrip(r)
 }
@@ -183,7 +184,7 @@ func TestOneOfManyConditionalWritesWins(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	if all := fmt.Sprint(statuses); strings.Count(all, "201") != 1 || strings.Count(all, "412") != 7 {
+	if all := fmt.Sprint(statuses); strings.Count(all, "204") != 1 || strings.Count(all, "412") != 7 {
 		t.Errorf("the writers got %s", all)
 	}
 	s.expect(412, "DELETE /new", "", "If-Match: "+etag)
@@ -192,22 +193,13 @@ func TestOneOfManyConditionalWritesWins(t *testing.T) {
 
 func TestASlowWriterKeepsNoOtherOut(t *testing.T) {
 	s := newSite(t, Options{Writable: true})
-	body, sender := io.Pipe()
-	var sending sync.WaitGroup
-	defer sending.Wait()
-	defer sender.Close()
-	sending.Go(func() {
-		if answer, err := s.send("PUT /f", body); err == nil {
-			answer.Body.Close()
-		}
-	})
-	sender.Write(make([]byte, 32<<20)) // more than the sockets hold, so the gateway is reading it
+	defer s.slowPut("/f")()
 	s.expect(201, "PUT /f", "quick")
 }
 
 func TestAnEmptyFileIsSaved(t *testing.T) {
 	s := newSite(t, Options{Writable: true})
-	s.expect(201, "PUT /latest/tool", "")
+	s.expect(204, "PUT /latest/tool", "")
 	s.gets("", 200, "/v1/tool")
 }
 
