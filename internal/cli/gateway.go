@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/gateway"
+	"forkguard.dev/forkguard/internal/access/transfer"
 )
 
 func init() { register(groupFiles, newGateway) }
@@ -70,6 +71,11 @@ func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, po
 	}
 	var saying sync.Mutex
 	options.Patience = a.timeout
+	options.Watch = func(request context.Context) (context.Context, transfer.Observer) {
+		ctx, dog := newWatchdog(request, a.timeout)
+		dog.follow(c.LastProgress, nil)
+		return ctx, dogFeeder{dog}
+	}
 	options.Warn = func(err error) {
 		saying.Lock()
 		defer saying.Unlock()
@@ -91,3 +97,11 @@ func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, po
 	}
 	return err
 }
+
+// A dogFeeder tells a watchdog of a transfer's progress, and shows none.
+type dogFeeder struct{ dog *watchdog }
+
+func (f dogFeeder) Found(int64)    {}
+func (f dogFeeder) Skipped(error)  {}
+func (f dogFeeder) Advanced(int64) { f.dog.feed() }
+func (f dogFeeder) Local(n int)    { f.dog.hold(n) }

@@ -14,12 +14,15 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/transfer"
 )
 
 // Options say what a gateway may do.
 type Options struct {
 	Writable bool
-	// Patience is how long a request waits for silent servers.
+	// Watch returns a request's context, which ends once the servers have been silent for Patience. The observer
+	// is told of progress, and of waits for the request's own sender, which do not count.
+	Watch    func(context.Context) (context.Context, transfer.Observer)
 	Patience time.Duration
 	// Warn, unless nil, is told of each request that has failed for no fault of its own.
 	Warn func(error)
@@ -49,8 +52,7 @@ var (
 func (g *Gateway) Serve(w http.ResponseWriter, r *http.Request, prefix string) {
 	x := &exchange{Gateway: g, request: r, prefix: prefix}
 	x.forget()
-	x.ctx, x.patience = newPatience(r.Context(), g.Patience)
-	defer x.patience.end()
+	x.ctx, x.patience = g.Watch(r.Context())
 	w.Header().Set("Cache-Control", "no-cache")
 	name := x.name(r.URL.Path)
 	var err error
@@ -114,7 +116,7 @@ func (g *Gateway) allowed() string {
 type exchange struct {
 	*Gateway
 	ctx      context.Context
-	patience *patience
+	patience transfer.Observer
 	request  *http.Request
 	prefix   string
 

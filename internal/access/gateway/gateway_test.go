@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,9 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/transfer"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/sys/stall"
 )
 
 // A site is Bob's gateway for /pub, under the prefix /secret.
@@ -37,11 +40,24 @@ func newSite(t *testing.T, options Options) *site {
 	if options.Patience == 0 {
 		options.Patience = time.Minute
 	}
+	options.Watch = func(request context.Context) (context.Context, transfer.Observer) {
+		ctx, cancel := stall.Limit(request, options.Patience)
+		context.AfterFunc(request, cancel)
+		return ctx, renewer{ctx}
+	}
 	g := New(lab.Client("bob"), "/pub", NewLocks(nil, nil), options)
 	s.server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.Serve(w, r, "/secret") }))
 	t.Cleanup(s.server.Close)
 	return s
 }
+
+// A renewer renews the limit of its context.
+type renewer struct{ ctx context.Context }
+
+func (r renewer) Found(int64)    {}
+func (r renewer) Skipped(error)  {}
+func (r renewer) Advanced(int64) { stall.Progress(r.ctx) }
+func (r renewer) Local(int)      { stall.Progress(r.ctx) }
 
 func (s *site) must(err error) {
 	s.Helper()

@@ -64,7 +64,7 @@ func (x *exchange) statusOf(err error) int {
 	switch {
 	case is(client.ErrTampering):
 		return http.StatusBadGateway
-	case is(client.ErrNoAnswer, context.Canceled):
+	case is(client.ErrNoAnswer, context.Canceled, x.ctx.Err(), context.Cause(x.ctx)):
 		return http.StatusGatewayTimeout
 	case is(client.ErrNoSpace, client.ErrOverQuota):
 		return http.StatusInsufficientStorage
