@@ -1,5 +1,7 @@
 # A gateway for HTTP and WebDAV
 
+Status: all but the handling of properties is replaced by [judging a request at its save](judging-a-request-at-its-save.md).
+
 Tools that speak HTTP could not fetch a release. `golang.org/x/net/webdav` has the protocol, but it is written for a local disk:
 
 - It closes a file even if the body was cut short, and checks no `If-Match`.

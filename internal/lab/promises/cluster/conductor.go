@@ -76,7 +76,8 @@ func recordHonest(r *run, length time.Duration) {
 // reports whether the cluster recovered from each.
 func (c *conductor) inflict(length time.Duration) bool {
 	var deck []string
-	for end := c.record.now() + length; c.record.now() < end; deck = deck[1:] {
+	end := c.record.now() + length
+	for played := 0; c.record.now() < end || c.playsAll && played < len(c.profile.scenarios); played, deck = played+1, deck[1:] {
 		if len(deck) == 0 {
 			deck = slices.Clone(c.profile.scenarios)
 			c.rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })

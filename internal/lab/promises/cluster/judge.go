@@ -13,9 +13,10 @@ import (
 
 // judgeHonest holds the record of an honest cluster against every rule.
 func judgeHonest(r *report, h *history) {
-	r.expect(ruleLinearizable, ruleWhole, ruleOwnOrder, ruleOneOrder, rulePipeline, ruleNotSaved, ruleAtMostOnce,
-		ruleDurable, ruleLocks, ruleFencing, rulePast, ruleExpiry, ruleAccess, ruleSecrecy, ruleNoAlarm, ruleNoFailure,
-		ruleNoNeedlessVoid, ruleNotes, ruleAudit, ruleAdmin, ruleNoCrash, ruleRecovery, ruleProgress, ruleDeviceProgress)
+	r.expect(1000, ruleLinearizable, ruleWhole, ruleNoAlarm, ruleNoFailure)
+	r.expect(200, ruleOwnOrder, ruleOneOrder, ruleNoNeedlessVoid, ruleProgress, ruleDeviceProgress)
+	r.expect(10, rulePipeline, ruleNotSaved, ruleAtMostOnce, ruleDurable, ruleLocks, ruleFencing, rulePast)
+	r.expect(1, ruleAccess, ruleSecrecy, ruleNotes, ruleAudit, ruleNoCrash, ruleRecovery)
 	describeLoad(r, h)
 	for _, b := range allBoards {
 		judgeLinearizable(r, h, b)

@@ -25,7 +25,7 @@ type split struct{ read, missed *Op }
 
 // judgeHostile holds the record of one trial against P2 to P5.
 func judgeHostile(r *report, h *history) {
-	r.expect(ruleWhole, ruleNoRollback, ruleNoMerge, ruleNotConsistent, ruleOneExchange, ruleNoCrash)
+	r.expect(1, ruleWhole, ruleNoRollback, ruleNoCrash)
 	judgeWhole(r, h)
 	splits := judgeViews(r, h)
 	verdicts := map[string]int{}

@@ -18,10 +18,11 @@ import (
 )
 
 type options struct {
-	program string
-	seed    uint64
-	profile profile
-	verbose bool
+	program  string
+	seed     uint64
+	profile  profile
+	playsAll bool // each scenario at least once, however long that takes
+	verbose  bool
 }
 
 // A setupError ends the run with exit code 2: nothing can be said of the promises.
@@ -49,7 +50,7 @@ func main() {
 	flag.BoolVar(&o.verbose, "v", false, "print each fault as it strikes")
 	length := flag.Duration("time", 2*time.Minute, "for how long new faults begin")
 	name := flag.String("profile", "five", "one of: "+strings.Join(slices.Sorted(maps.Keys(profiles)), ", "))
-	only := flag.String("only", "", "use just these `scenarios` or attacks, separated by commas")
+	only := flag.String("only", "", "use just these `scenarios`, each at least once, or attacks, separated by commas")
 	warm := flag.Duration("warm", 0, "have history become cold after this long, whatever the profile says")
 	keep := flag.Bool("keep", false, "keep the run's folder even if all is well")
 	again := flag.String("judge", "", "run nothing, and judge the record in this `folder` again")
@@ -64,31 +65,45 @@ func main() {
 		o.profile.warmHistory = *warm
 	}
 	if *only != "" {
-		o.profile.scenarios = strings.Split(*only, ",")
+		o.profile.scenarios, o.playsAll = strings.Split(*only, ","), true
 	}
-	dir, complete := *again, true
-	if dir == "" {
-		dir = must(os.MkdirTemp("", fmt.Sprintf("promises-%s-%d.", *name, o.seed)))
+	if *again != "" {
+		os.Exit(conclude(judge(o.profile, *again), *again, true, true))
+	}
+	// A slow machine does less in the same time. It gets more time, so that it proves as much.
+	for lengthenings := 0; ; lengthenings++ {
+		dir := must(os.MkdirTemp("", fmt.Sprintf("promises-%s-%d.", *name, o.seed)))
 		fmt.Printf("profile %s, seed %d, %v\n", *name, o.seed, *length)
-		complete = makeRecord(o, dir, *length)
+		complete := makeRecord(o, dir, *length)
 		fmt.Printf("%s on %d cores\n", machineLoad(), runtime.NumCPU())
+		report := judge(o.profile, dir)
+		if report.broken() || !complete || !report.short() || lengthenings == 2 {
+			os.Exit(conclude(report, dir, complete, *keep))
+		}
+		fmt.Print(report.text(0))
+		check(os.RemoveAll(dir))
+		*length = 2**length + 10*time.Second
 	}
-	report := judge(dir)
+}
+
+// conclude prints the verdict, and returns the exit code.
+func conclude(report *report, dir string, complete, keep bool) int {
 	check(os.WriteFile(filepath.Join(dir, "report.txt"), []byte(report.text(1000)), 0o644))
 	fmt.Print(report.text(3))
 	switch {
 	case report.broken():
 		fmt.Printf("BROKEN. The record, the logs and the disks are in %s\n", dir)
-		os.Exit(1)
-	case !complete:
+		return 1
+	case !complete || report.short():
 		fmt.Printf("INCOMPLETE. The record, the logs and the disks are in %s\n", dir)
-		os.Exit(2)
-	case *keep || *again != "":
+		return 2
+	case keep:
 		fmt.Printf("HELD. The record is in %s\n", dir)
 	default:
 		check(os.RemoveAll(dir))
 		fmt.Println("HELD.")
 	}
+	return 0
 }
 
 // makeRecord reports whether the run could be made to its end.
@@ -122,8 +137,17 @@ func makeRecord(o options, dir string, length time.Duration) (complete bool) {
 
 // judge reads the records in a run's folder. A hostile run has one for each trial,
 // and a recovery run one for each round.
-func judge(dir string) *report {
+func judge(p profile, dir string) *report {
 	r := newReport()
+	if p.hostile && (p.scenarios == nil || slices.Contains(p.scenarios, "fork")) {
+		r.expect(1, ruleNoMerge, ruleNotConsistent, ruleOneExchange)
+	}
+	if p.recovery {
+		r.expect(1, ruleRecovered, ruleSavedAgain, ruleTheirsStays, ruleNoLess)
+	}
+	if slices.Contains(p.scenarios, "absence") {
+		r.expect(1, ruleExpiry)
+	}
 	trials := must(filepath.Glob(filepath.Join(dir, "trial-*")))
 	for _, trial := range trials {
 		r.context = filepath.Base(trial) + ": "

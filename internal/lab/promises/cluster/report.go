@@ -60,6 +60,7 @@ const (
 
 type tally struct {
 	judged     int
+	least      int // that a run must judge, or it has shown too little
 	violations []string
 }
 
@@ -73,19 +74,20 @@ type report struct {
 
 func newReport() *report { return &report{tallies: map[string]*tally{}} }
 
-// expect gives each of some rules a line, even if it finds nothing to judge.
-func (r *report) expect(rules ...string) {
+// expect demands that each of some rules judges at least so much, in all.
+func (r *report) expect(least int, rules ...string) {
 	for _, rule := range rules {
 		if r.tallies[rule] == nil {
 			r.rules = append(r.rules, rule)
 			r.tallies[rule] = new(tally)
 		}
+		r.tallies[rule].least = max(r.tallies[rule].least, least)
 	}
 }
 
 // judge counts one thing under a rule. Unless it held, the words describe a violation.
 func (r *report) judge(rule string, held bool, format string, args ...any) {
-	r.expect(rule)
+	r.expect(0, rule)
 	t := r.tallies[rule]
 	t.judged++
 	if !held {
@@ -98,6 +100,11 @@ func (r *report) figure(format string, args ...any) {
 }
 
 func (r *report) broken() bool { return slices.ContainsFunc(r.rules, r.isBroken) }
+
+// short reports whether some rule has judged too little.
+func (r *report) short() bool { return slices.ContainsFunc(r.rules, r.isShort) }
+
+func (r *report) isShort(rule string) bool { return r.tallies[rule].judged < r.tallies[rule].least }
 
 func (r *report) isBroken(rule string) bool {
 	t := r.tallies[rule]
@@ -115,6 +122,8 @@ func (r *report) text(examples int) string {
 		verdict := "ok    "
 		if len(t.violations) > 0 {
 			verdict = "BROKEN"
+		} else if r.isShort(rule) {
+			verdict = "SHORT "
 		}
 		fmt.Fprintf(&b, "%s %-17s %8d judged %6d violations\n", verdict, rule, t.judged, len(t.violations))
 		for _, v := range t.violations[:min(examples, len(t.violations))] {
