@@ -39,7 +39,7 @@ func (a *app) complete(kinds ...argKind) cobra.CompletionFunc {
 		ctx, cancel := context.WithTimeout(cmd.Context(), 2*time.Second)
 		defer cancel()
 		var out bytes.Buffer
-		inner := &app{args: []string{"complete-path", "--home", expandTilde(a.home), "--timeout", "1s", "--", typed}, dir: a.dir, stdout: &out, stderr: io.Discard}
+		inner := &app{args: []string{"complete-path", "--home", expandTilde(a.homeFlag), "--timeout", "1s", "--", typed}, dir: a.dir, stdout: &out, stderr: io.Discard}
 		inner.run(ctx)
 		names := strings.FieldsFunc(out.String(), func(r rune) bool { return r == '\n' })
 		if len(names) == 1 && strings.HasSuffix(names[0], "/") {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -240,7 +241,7 @@ Nor does get or put follow one that this device has fetched.` + syncHelp,
 				return a.cat(cmd, args[:1], 0, -1)
 			}
 			local, err := a.local(args[1])
-			if err != nil {
+			if err := cmp.Or(err, a.checkOwnGroup()); err != nil {
 				return err
 			}
 			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, progress *progress) error {

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -40,18 +38,18 @@ func (e *exclusions) addTo(cmd *cobra.Command) {
 }
 
 func (e *exclusions) parse(ctx context.Context, a *app) (transfer.Patterns, error) {
-	lists, err := e.readLists(ctx, a)
-	if err != nil {
-		return nil, err
-	}
 	var texts []string
-	for at, flag := range e.flags {
+	for _, flag := range e.flags {
 		if !flag.isList {
 			texts = append(texts, flag.value)
 			e.origins = append(e.origins, "--exclude")
 			continue
 		}
-		for i, line := range pasted.Lines(lists[at]) {
+		list, err := a.readInput(ctx, flag.value, maxPatternList)
+		if err != nil {
+			return nil, fmt.Errorf("--exclude-from: %w", err)
+		}
+		for i, line := range pasted.Lines(pasted.Text(list)) {
 			if line == "" || line[0] == '#' || line[0] == ';' {
 				continue
 			}
@@ -65,34 +63,6 @@ func (e *exclusions) parse(ctx context.Context, a *app) (transfer.Patterns, erro
 	}
 	patterns, err := transfer.ParsePatterns(texts)
 	return patterns, e.explain(err)
-}
-
-// readLists returns each list's text by its place among the flags. A list may be a pipe that only the
-// user's own process can read, so a guest passes them all to its host as its input.
-func (e *exclusions) readLists(ctx context.Context, a *app) (map[int]string, error) {
-	lists := map[int]string{}
-	stdin := a.stdin
-	for at, flag := range e.flags {
-		if !flag.isList {
-			continue
-		}
-		if a.hosted != nil {
-			err := json.NewDecoder(stdin).Decode(&lists)
-			return lists, err
-		}
-		a.stdin = stdin
-		data, err := a.readInput(ctx, flag.value, maxPatternList)
-		if err != nil {
-			return nil, fmt.Errorf("--exclude-from: %w", err)
-		}
-		lists[at] = pasted.Text(data)
-	}
-	if len(lists) == 0 {
-		return nil, nil
-	}
-	packed, err := json.Marshal(lists)
-	a.stdin = bytes.NewReader(packed)
-	return lists, err
 }
 
 // explain makes the refusal of a pattern wrong usage, and says where that was written. It returns any other error as it is.

@@ -51,7 +51,7 @@ its secret. Nothing can be changed without --write.`,
 }
 
 func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, port *guardedPort, options gateway.Options) error {
-	if !a.move.hasHappened {
+	if a.move.bookmark == "" {
 		starting, cancel := context.WithTimeout(ctx, a.timeout)
 		defer cancel()
 		info, err := c.Stat(starting, top)

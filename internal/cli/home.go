@@ -6,11 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,20 +38,52 @@ const (
 	lastTry = 300 * time.Millisecond
 )
 
+// A homeState is what belongs to a home, and not to a command. All the commands that run in one process share it,
+// and only that process's own command sets it. So nothing of a guest's reaches it.
+type homeState struct {
+	home    string // the folder's absolute path, once homeDir has found it
+	jobHome string // the same, if it is a job's: see homeUnderToken
+
+	// mounted is the mount that holds the home, once it is ready.
+	mounted atomic.Pointer[hostMount]
+	// mountStarted, unless nil, is closed when that mount is ready, or has failed.
+	mountStarted     chan struct{}
+	markMountStarted func()
+}
+
+// expectMount comes before a mount takes guests.
+func (h *homeState) expectMount() {
+	h.mountStarted = make(chan struct{})
+	h.markMountStarted = sync.OnceFunc(func() { close(h.mountStarted) })
+}
+
+func (h *homeState) isMountStarting() bool {
+	select {
+	case <-h.mountStarted:
+		return false
+	default:
+		return h.mountStarted != nil
+	}
+}
+
 // homeDir returns the absolute path of this device's folder.
 func (a *app) homeDir() (string, error) {
-	if a.guest != nil {
-		return a.guest.home, nil
+	if a.home != "" {
+		return a.home, nil
 	}
-	usual, err := a.usualHome()
+	dir, err := a.usualHome()
+	if err == nil {
+		dir, err = a.homeUnderToken(dir)
+	}
 	if err != nil {
 		return "", err
 	}
-	return a.homeUnderToken(usual)
+	a.home = dir
+	return dir, nil
 }
 
 func (a *app) usualHome() (string, error) {
-	if home := cmp.Or(a.home, os.Getenv("FORKGUARD_HOME")); home != "" {
+	if home := cmp.Or(a.homeFlag, os.Getenv("FORKGUARD_HOME")); home != "" {
 		return a.local(home)
 	}
 	if data := os.Getenv(dataVariable); filepath.IsAbs(data) {
@@ -62,12 +94,6 @@ func (a *app) usualHome() (string, error) {
 		return "", errors.New("no home: give --home or set FORKGUARD_HOME")
 	}
 	return filepath.Join(user, ".local", "share", "forkguard"), nil
-}
-
-// A guest is what a host knows of another process whose command it runs.
-type guest struct {
-	home    string // as the host names it
-	foreign bool   // local paths mean other files there
 }
 
 var localZone = sync.OnceValue(func() cmdproxy.TimeZone { return cmdproxy.ZoneOf(time.Local) })
@@ -139,6 +165,9 @@ func (a *app) afterDeferred(do job) job {
 		return do
 	}
 	return func(ctx context.Context, c *client.Client) error {
+		if err := a.awaitHostsMount(ctx); err != nil {
+			return err
+		}
 		host := a.mounted.Load()
 		if host == nil {
 			if err := writeback.SaveDeferred(ctx, c, a.home, slog.New(warnings{a})); err != nil {
@@ -150,6 +179,20 @@ func (a *app) afterDeferred(do job) job {
 			return err
 		}
 		return do((*host).Fenced(ctx), c)
+	}
+}
+
+// awaitHostsMount keeps a guest from working beside a mount that it has not seen start.
+func (a *app) awaitHostsMount(ctx context.Context) error {
+	if a.hosted == nil || !a.isMountStarting() {
+		return nil
+	}
+	defer a.sayIfSlow("forkguard: waiting for the mount of %s to start", a.home)()
+	select {
+	case <-a.mountStarted:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: the mount has changes to save first", client.ErrNoAnswer)
 	}
 }
 
@@ -176,7 +219,11 @@ func (a *app) relay(ctx context.Context, visit *cmdproxy.Visit) error {
 	if a.swapsNotes {
 		streams.Out = &output // Its host may be one that must wait for no reader.
 	}
+	visit.OnStall = func() { a.say("forkguard: waiting for the process that holds %s, which may be suspended", a.home) }
 	code, err := visit.Relay(ctx, streams)
+	if errors.Is(err, cmdproxy.ErrHostStalled) {
+		a.say("forkguard: %v", err) // After a signal, report says only "interrupted".
+	}
 	_, unwritten := output.WriteTo(a.stdout)
 	err = cmp.Or(err, unwritten)
 	if err == nil && code != 0 {
@@ -191,7 +238,7 @@ func (a *app) relay(ctx context.Context, visit *cmdproxy.Visit) error {
 // It cannot be a guest, and a holder like itself never ends, so --timeout bounds
 // its wait for the home.
 func (a *app) holdClient(cmd *cobra.Command, o client.Options, do job) error {
-	a.mounts = true
+	a.claims = true
 	waiting, cancel := context.WithTimeout(cmd.Context(), a.timeout)
 	defer cancel()
 	c, _, err := a.await(waiting, o, false)
@@ -206,26 +253,30 @@ func (a *app) holdClient(cmd *cobra.Command, o client.Options, do job) error {
 
 func (a *app) reside(ctx context.Context, c *client.Client, do job) error {
 	a.warnOfNoRootKeys(c)
-	residing, leave := context.WithCancel(ctx)
-	stopHosting, err := a.host(ctx, residing, c)
-	if err != nil {
+	h, err := a.startHost(ctx, c)
+	isHost := err == nil
+	if !isHost {
 		a.say("forkguard: other commands on this home will have to wait: %v", err)
-		stopHosting = func() {}
 	}
+	residing, leave := context.WithCancel(ctx)
 	var finishing sync.WaitGroup
 	finishing.Go(func() { a.finishKeyChange(residing, c) })
 	err = a.monitored(ctx, c, a.afterDeferred(a.confirming(do)))
 	leave()
 	finishing.Wait()
-	stopHosting()
+	if a.isMountStarting() {
+		a.markMountStarted()
+	}
+	if isHost {
+		h.leave()
+	}
 	return a.release(ctx, c, err)
 }
 
 // await waits for the home or, if mayVisit, for a host that takes the command.
 // The servers have no part in this wait, so --timeout does not bound it.
 func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*client.Client, *cmdproxy.Visit, error) {
-	var err error
-	if a.home, err = a.homeDir(); err != nil {
+	if _, err := a.homeDir(); err != nil {
 		return nil, nil, err
 	}
 	o.KeysTimeout = a.timeout / 2
@@ -233,18 +284,20 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 	o.Home, o.Passphrase, o.Logger = a.home, a.passphrase, cmp.Or(o.Logger, slog.New(warnings{a}))
 	luggage := a.move.pack()
 	ask := func() *cmdproxy.Visit {
-		if a.mounts {
+		if a.claims {
 			cmdproxy.Claim(ctx, a.home)
 		}
 		if !mayVisit {
 			return nil
 		}
 		return cmdproxy.Ask(ctx, a.home, cmdproxy.Request{
-			Args: a.args, Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
-			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), Resumes: a.brief, SwapsNotes: a.swapsNotes,
+			Args: a.args, Findings: a.findings, Dir: a.dir, Files: cmdproxy.FilesID(), Group: os.Getegid(),
+			Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
+			Stays: a.stays, Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), Resumes: a.brief, SwapsNotes: a.swapsNotes,
 			Movable: a.move.isPossible, Moved: a.move.hasHappened, Bookmark: a.move.bookmark, Luggage: luggage,
 		}.WithPort(a.move.port))
 	}
+	defer a.noticeOfWaiting()()
 	if visit := ask(); visit != nil { // first, as a guest needs no passphrase
 		return nil, visit, nil
 	}
@@ -266,16 +319,21 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 	return nil, visit, nil
 }
 
+// noticeOfWaiting says what a command waits for, unless stop comes soon. It does not depend on any answer, which a
+// suspended holder never gives.
+func (a *app) noticeOfWaiting() (stop func()) {
+	return afterSlow(func() {
+		if !a.prompting.Load() {
+			a.say("forkguard: waiting for another process that is using %s", a.home)
+		}
+	})
+}
+
 func (a *app) keepAsking(ask func() *cmdproxy.Visit, stop <-chan struct{}) *cmdproxy.Visit {
-	notice := time.After(sayAfter)
 	for {
 		select {
 		case <-stop:
 			return nil
-		case <-notice:
-			if !a.prompting.Load() {
-				a.say("forkguard: waiting for another process that is using %s", a.home)
-			}
 		case <-time.After(askEvery):
 		}
 		if visit := ask(); visit != nil {
@@ -322,79 +380,6 @@ func readHidden(keyboard *os.File, prompt string) ([]byte, error) {
 	fmt.Fprint(screen, prompt)
 	defer fmt.Fprintln(screen)
 	return term.ReadPassword(int(keyboard.Fd()))
-}
-
-// host takes guests. Those that may never end by themselves are taken only for
-// as long as residing lasts, and not at all if it is nil.
-func (a *app) host(holding, residing context.Context, c *client.Client) (stop func(), err error) {
-	accept := func(r cmdproxy.Request) bool {
-		if r.Claims {
-			a.yieldToMount(c, r)
-			return false
-		}
-		wouldBeUnfenced := r.Moved && a.mounts && a.mounted.Load() == nil
-		if a.notesOnly && !r.SwapsNotes || wouldBeUnfenced {
-			return false
-		}
-		if a.brief && r.Endless && !r.Resumes {
-			a.giveWay()
-			return false
-		}
-		return !r.Endless || residing != nil && residing.Err() == nil
-	}
-	serve := func(ctx context.Context, r cmdproxy.Request, s cmdproxy.Streams) int {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		if r.Endless {
-			defer context.AfterFunc(residing, cancel)()
-		}
-		if !r.Movable && !r.Resumes {
-			a.move.immovables.Add(1)
-			defer a.move.immovables.Add(-1)
-		}
-		run := &app{
-			move: move{bookmark: r.Bookmark, port: r.Port(), hasHappened: r.Moved, guest: s, brought: r.Luggage, host: &a.move},
-			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
-			home: a.home, jobHome: a.jobHome, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID()},
-		}
-		run.mounted.Store(a.mounted.Load())
-		outlivesHost := func() bool { return run.stays && (holding.Err() != nil || residing.Err() != nil) }
-		run.move.isSentOn = func() bool { return outlivesHost() && r.Movable && (r.Moved || a.move.isClaimed.Load()) }
-		code := run.run(ctx)
-		if code == 0 && run.move.isSentOn() {
-			s.MoveOn()
-			return 0
-		}
-		if code == 0 && outlivesHost() && !run.brief {
-			run.say("forkguard: the process that held this home has stopped, and this command with it: start it again")
-			return exitFailed
-		}
-		return code
-	}
-	return cmdproxy.Host{Accept: accept, Run: serve}.Serve(holding, a.home)
-}
-
-// hostSoon makes a command that is still running after a delay a host. It has
-// to outlive its guests, so it takes none whose input might wait for its exit.
-func (a *app) hostSoon(ctx context.Context, c *client.Client, delay time.Duration) (stop func()) {
-	stops := make(chan func(), 1)
-	timer := time.AfterFunc(delay, func() {
-		defer close(stops)
-		if stop, err := a.host(ctx, nil, c); err == nil {
-			stops <- stop
-		}
-	})
-	return func() {
-		if timer.Stop() {
-			return
-		}
-		if a.stdout == os.Stdout {
-			os.Stdout.Close() // a guest's reader may be waiting for the end of our output
-		}
-		if stop := <-stops; stop != nil {
-			stop()
-		}
-	}
 }
 
 // watch runs do under a watchdog.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -102,16 +101,86 @@ func namesDirectory(name string) bool {
 	return strings.HasSuffix(name, "/") || strings.HasSuffix(name, "/.")
 }
 
+// findings are what only the process that the user has started can find out, by what was asked. A host gets them with the
+// command, and never looks for itself. They are kept, as a pipe cannot be read again for the next host.
+type findings map[string][]byte
+
+// findOnce returns the answer to a question, for which it calls find in the user's own process, and only once.
+func (a *app) findOnce(question string, find func() ([]byte, error)) ([]byte, error) {
+	if answer, ok := a.findings[question]; ok {
+		return answer, nil
+	}
+	if a.hosted != nil {
+		return nil, errors.New("the process that holds this home runs another version of forkguard: restart that, or use the same version")
+	}
+	answer, err := find()
+	if err != nil {
+		return nil, err
+	}
+	if a.findings == nil {
+		a.findings = findings{}
+	}
+	a.findings[question] = answer
+	return answer, nil
+}
+
+// decideOnce is findOnce for yes or no. Only a yes is passed on.
+func (a *app) decideOnce(question string, decide func() bool) bool {
+	_, err := a.findOnce(question, func() ([]byte, error) {
+		if decide() {
+			return nil, nil
+		}
+		return nil, fs.ErrNotExist
+	})
+	return err == nil
+}
+
 // isStream reports whether a local name is a pipe, a device, or something else
 // that only the process the user started can open.
 func (a *app) isStream(name string) bool {
-	for _, own := range []string{"/dev/std", "/dev/fd/", "/proc/self/"} {
-		if strings.HasPrefix(name, own) {
+	return name == "-" || a.decideOnce("is a stream: "+name, func() bool {
+		if isOwnDescriptor(name) {
+			return true
+		}
+		local, err := a.followLocal(name)
+		if err != nil {
+			return false
+		}
+		info, err := os.Stat(local)
+		return err == nil && !info.IsDir() && (!info.Mode().IsRegular() || leadsToOwnDescriptor(local))
+	})
+}
+
+// isOwnDescriptor reports whether a path means another file to each process.
+func isOwnDescriptor(name string) bool {
+	return slices.ContainsFunc([]string{"/dev/std", "/dev/fd/", "/proc/self/"}, func(own string) bool { return strings.HasPrefix(name, own) })
+}
+
+// leadsToOwnDescriptor follows symlinks, as far as Linux does.
+func leadsToOwnDescriptor(local string) bool {
+	for range 40 {
+		target, err := os.Readlink(local)
+		if err != nil {
+			return false
+		}
+		if !filepath.IsAbs(target) {
+			dir, _ := filepath.Split(local)
+			target = dir + target
+		}
+		if local = target; isOwnDescriptor(filepath.Clean(local)) {
 			return true
 		}
 	}
-	info, err := a.statLocal(name)
-	return name == "-" || err == nil && !info.Mode().IsRegular() && !info.IsDir()
+	return false
+}
+
+// checkOwnGroup comes before a command makes local files.
+func (a *app) checkOwnGroup() error {
+	if a.guest != nil && a.guest.otherGroup {
+		return errors.New("the process that holds this home would make the files, and they would get its group and not this command's: " +
+			"run both in one group, use - for standard output, or use a home of its own")
+	}
+	return nil
 }
 
 // redirectInput makes a.stdin read the local name. In a host it does already.
@@ -133,17 +202,24 @@ func (a *app) redirectOutput(name string) (err error) {
 // readInput returns all of a small local file, or of standard input for "-".
 // Call it before withClient: whoever writes the input may need the home.
 func (a *app) readInput(ctx context.Context, name string, limit int64) ([]byte, error) {
-	if err := a.redirectInput(name); err != nil {
-		return nil, err
-	}
-	_, idle := newWatchdog(ctx, a.timeout)
-	defer idle.stop()
-	data, err := io.ReadAll(io.LimitReader(&heldStream{ctx: ctx, dog: idle, in: a.stdin}, limit+1))
-	if int64(len(data)) > limit {
-		return nil, fmt.Errorf("%s is longer than %d bytes", name, limit)
-	}
-	a.stdin = bytes.NewReader(data) // for a host to read again
-	return data, err
+	return a.findOnce("contents: "+name, func() ([]byte, error) {
+		in := a.stdin
+		if name != "-" {
+			file, err := a.openLocal(name, os.O_RDONLY)
+			if err != nil {
+				return nil, err
+			}
+			defer file.Close()
+			in = file
+		}
+		_, idle := newWatchdog(ctx, a.timeout)
+		defer idle.stop()
+		data, err := io.ReadAll(io.LimitReader(&heldStream{ctx: ctx, dog: idle, in: in}, limit+1))
+		if int64(len(data)) > limit {
+			return nil, fmt.Errorf("%s is longer than %d bytes", name, limit)
+		}
+		return data, err
+	})
 }
 
 const maxPasted = 16 << 20

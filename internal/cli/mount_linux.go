@@ -61,6 +61,7 @@ folder "unsaved".`,
 			if a.at != "" { // it has nothing to save, so it can be another mount's guest
 				return a.stayWithClient(cmd, show)
 			}
+			a.expectMount()
 			return a.holdClient(cmd, client.Options{Logger: o.Logger}, show)
 		},
 	}
@@ -84,7 +85,12 @@ func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.O
 	if err != nil {
 		return err
 	}
-	a.mounted.Store(new(hostMount(m)))
+	if a.hosted == nil { // A guest's mount of the past is nothing to the other commands.
+		a.mounted.Store(new(hostMount(m)))
+	}
+	if a.at == "" {
+		a.markMountStarted()
+	}
 	a.say("forkguard: mounted on %s", dir)
 	for _, kept := range writeback.Unsaved(a.home) {
 		a.say("forkguard: an earlier mount could not save the changes in %s; remove that once you have dealt with them", kept)

@@ -98,8 +98,10 @@ over TCP and UDP on this port. Set on-alarm here, since a fork shows here first.
 
 // isAddress reports whether a word is HOST:PORT, and no local file.
 func (a *app) isAddress(word string) bool {
-	_, err := a.statLocal(word)
-	return err != nil && checkAddress(word) == nil
+	return a.decideOnce("is an address: "+word, func() bool {
+		_, err := a.statLocal(word)
+		return err != nil && checkAddress(word) == nil
+	})
 }
 
 func checkAddress(addr string) error {

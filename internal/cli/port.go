@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -16,8 +15,6 @@ type guardedPort struct{ listen, secretFile, secret string }
 func (p *guardedPort) addTo(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&p.listen, "listen", "127.0.0.1:0", "the `HOST:PORT` to serve on; another account can take a fixed port first")
 	cmd.Flags().StringVar(&p.secretFile, "secret-file", "", "admit other accounts and machines that send the secret in this `file`")
-	cmd.Flags().StringVar(&p.secret, "guest-secret", "", "how a guest tells its host what readSecret found")
-	cmd.Flags().MarkHidden("guest-secret")
 }
 
 // keep reads the secret and takes the port, before the command waits for the home.
@@ -25,12 +22,14 @@ func (p *guardedPort) keep(a *app, purpose string) (release func(), err error) {
 	if a.guest != nil && a.guest.foreign {
 		return nil, errors.New("the process that holds this home would " + purpose + ", and that is in another account or container: use a home of its own")
 	}
-	if a.hosted == nil { // The file may be a pipe, or be gone by the time of a move.
-		if p.secret, err = a.readSecret(p.secretFile); err != nil {
-			return nil, err
-		}
-		a.args = slices.Insert(a.args, 0, "--guest-secret="+p.secret)
+	secret, err := a.findOnce("the secret", func() ([]byte, error) {
+		secret, err := a.readSecret(p.secretFile)
+		return []byte(secret), err
+	})
+	if err != nil {
+		return nil, err
 	}
+	p.secret = string(secret)
 	if release, err = a.keepPort(p.listen); err != nil {
 		return nil, fmt.Errorf("--listen: %w; give a free HOST:PORT of this machine", err)
 	}

@@ -3,7 +3,7 @@
 // Each file holds one group of commands and registers it from init. A command
 // reaches the outside only through its app, never through os.Stdout or the
 // working directory, because it may be running inside another process: the
-// one that holds the home (see home.go).
+// one that holds the home (see home.go and host.go).
 package cli
 
 import (
@@ -29,9 +29,10 @@ import (
 
 // An app is one run of one command.
 type app struct {
-	jobHome string // once it has been made: see homeUnderToken
+	*homeState // its host's, or else made by run
 
 	args           []string
+	findings       findings
 	dir            string // the working directory, or "" if it is gone
 	stdin          io.Reader
 	stdout, stderr io.Writer
@@ -39,12 +40,12 @@ type app struct {
 	zone           cmdproxy.TimeZone // a guest's; every time that is printed goes through it
 	columns        int               // of the terminal behind stderr, or 0 if there is none
 
-	home    string
-	timeout time.Duration
-	at      string            // see atFlag
-	epochs  map[string]uint64 // of the last time that view has looked up
-	monitor string
-	peering peering
+	homeFlag string // only homeDir may go by it
+	timeout  time.Duration
+	at       string            // see atFlag
+	epochs   map[string]uint64 // of the last time that view has looked up
+	monitor  string
+	peering  peering
 
 	// A command sets these before it calls withClient.
 	piped      bool   // it may wait on a pipe, so it takes guests
@@ -57,16 +58,14 @@ type app struct {
 	offline    bool   // it can do without servers, so it does not wait for them at the end
 
 	notesOnly bool           // it takes no guests but those that swap notes
-	mounts    bool           // it must hold the home itself
+	claims    bool           // it must hold the home itself
 	move      move           // see stay.go
 	giveWay   func()         // has it leave the home to one that needs it more, unless nil
 	prompting atomic.Bool    // for a passphrase
 	typed     []byte         // the passphrase of the device's key
 	hosted    *client.Client // the host's, if this is another process's command
 	guest     *guest         // is set with hosted
-	// mounted is the mount in this process or its host, if there is one.
-	mounted atomic.Pointer[hostMount]
-	dog     *watchdog // inside withClient
+	dog       *watchdog      // inside withClient
 }
 
 // A builder makes a command for one run.
@@ -115,6 +114,9 @@ func Main() int {
 }
 
 func (a *app) run(ctx context.Context) int {
+	if a.homeState == nil {
+		a.homeState = new(homeState)
+	}
 	root := a.newRoot()
 	started := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
@@ -150,7 +152,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no answer from the servers,
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)
 	flags := root.PersistentFlags()
-	flags.StringVar(&a.home, "home", a.home, "this device's `folder` (default $FORKGUARD_HOME, or forkguard in $"+dataVariable+")")
+	flags.StringVar(&a.homeFlag, "home", "", "this device's `folder` (default $FORKGUARD_HOME, or forkguard in $"+dataVariable+")")
 	flags.DurationVar(&a.timeout, "timeout", 30*time.Second, "how long to wait for each answer from the servers")
 	root.MarkPersistentFlagDirname("home")
 

@@ -220,9 +220,6 @@ func (a *app) withRoot(cmd *cobra.Command, flags *rootFlags, do rootJob) error {
 		a.saySigned(request)
 		keys.Signed = append(keys.Signed, request)
 		a.args = slices.Insert(a.args, 0, "--signed="+request.String())
-		if input, ok := a.stdin.(*bytes.Reader); ok { // see readInput
-			input.Seek(0, io.SeekStart)
-		}
 	}
 }
 

@@ -20,7 +20,8 @@ import (
 )
 
 // A mount must hold its home itself. So a command that stays gives the home up when a mount
-// claims it, and goes on as the mount's guest. See journal/bugs/a-watch-keeps-its-home-from-being-mounted.md.
+// claims it, and goes on as the mount's guest. It moves in the same way whenever its host ends.
+// See journal/bugs/a-watch-keeps-its-home-from-being-mounted.md.
 
 // A move is what a command needs to go on in another process.
 type move struct {
@@ -91,7 +92,7 @@ func (a *app) stayWithClient(cmd *cobra.Command, do job) error {
 func (a *app) stayOnce(ctx context.Context, do job) (movesOn bool, err error) {
 	a.stays = true
 	if a.hosted != nil {
-		return false, a.monitored(ctx, a.hosted, a.afterDeferred(a.confirming(do)))
+		return false, a.unlessSentOn(a.monitored(ctx, a.hosted, a.afterDeferred(a.confirming(do))))
 	}
 	c, visit, err := a.await(ctx, client.Options{NoLeases: a.brief}, true) // a job that is killed must not leave a lease in the way
 	if err != nil {
@@ -102,10 +103,18 @@ func (a *app) stayOnce(ctx context.Context, do job) (movesOn bool, err error) {
 	}
 	err = a.relay(ctx, visit)
 	a.move.bookmark, movesOn = visit.Bookmark()
-	if a.move.hasHappened && errors.Is(err, cmdproxy.ErrHostGone) {
+	if a.move.isPossible && errors.Is(err, cmdproxy.ErrHostGone) {
 		return true, nil
 	}
 	return movesOn, err
+}
+
+// unlessSentOn drops the error of a run that its host's end has cut short. If it has another cause, the next run meets that.
+func (a *app) unlessSentOn(err error) error {
+	if a.move.isSentOn() {
+		return nil
+	}
+	return err
 }
 
 // stayAndMove is stayWithClient for a job that keeps a.move.bookmark, and returns nil when its context ends.
@@ -159,7 +168,7 @@ func (a *app) untilClaimed(do job) job {
 // yieldToMount answers a mount's claim, unless some command would not outlive that.
 func (a *app) yieldToMount(c *client.Client, claim cmdproxy.Request) {
 	allGoOn := a.giveWay != nil && a.move.immovables.Load() == 0 && c.Status().Alarm == nil
-	if allGoOn && claim.Files == cmdproxy.FilesID() {
+	if allGoOn && claim.Files == cmdproxy.FilesID() && claim.Group == os.Getegid() {
 		a.giveWay()
 	}
 }

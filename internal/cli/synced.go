@@ -89,7 +89,7 @@ func (s *syncCommand) prepare(ctx context.Context, dir, path string) (err error)
 		return err
 	}
 	s.dir, err = s.followLocal(dir)
-	return err
+	return cmp.Or(err, s.checkOwnGroup())
 }
 
 func (s *syncCommand) checkPatterns(ctx context.Context, c *client.Client, o transfer.Observer) error {

@@ -2,17 +2,32 @@ package cmdproxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net"
+	"os"
+	"sync"
+	"time"
 )
 
 // ErrHostGone means that the host ended in the middle of a command.
 var ErrHostGone = errors.New("the process that holds this home ended while it ran the command; an update may still apply")
 
+// ErrHostStalled means that a guest was interrupted, and has not waited for a host that does not answer.
+var ErrHostStalled = errors.New("the process that holds this home does not answer; an update may still apply when it goes on")
+
+// stallAfter is how often a guest looks whether its host answers, and how long that may take. It decides only what is said,
+// and whether a guest that is interrupted waits.
+const stallAfter = 2 * time.Second
+
 // A Visit is a command that a host has accepted.
 type Visit struct {
+	// OnStall, unless nil, is called during Relay whenever the host has stopped answering, as when it is suspended.
+	OnStall func()
+
+	home     string
 	link     *link
 	bookmark string
 	movesOn  bool
@@ -23,7 +38,7 @@ func (v *Visit) Bookmark() (bookmark string, movesOn bool) { return v.bookmark, 
 
 // Claim asks the home's host, if it has one, to give the home up.
 func Claim(ctx context.Context, home string) {
-	if visit := Ask(ctx, home, Request{Claims: true, Files: FilesID()}); visit != nil {
+	if visit := Ask(ctx, home, Request{Claims: true, Files: FilesID(), Group: os.Getegid()}); visit != nil {
 		visit.link.Close()
 	}
 }
@@ -44,7 +59,7 @@ func Ask(ctx context.Context, home string, r Request) *Visit {
 	l := newLink(&lender{c.(*net.UnixConn), r.port})
 	if l.send(r) == nil {
 		if m, err := l.receive(); err == nil && m.Kind == accepted {
-			return &Visit{link: l, bookmark: r.Bookmark}
+			return &Visit{home: home, link: l, bookmark: r.Bookmark}
 		}
 	}
 	c.Close()
@@ -59,10 +74,20 @@ func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
 	wanted := make(chan struct{}, 1)
 	defer close(wanted)
 	go v.feed(s.In, wanted)
+	relaying, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer end(nil)
+	watching.Go(func() {
+		if v.awaitStallAndEnd(relaying, ctx) {
+			end(ErrHostStalled)
+			v.link.Close()
+		}
+	})
 	for {
 		m, err := v.link.receive()
 		if err != nil {
-			return 0, ErrHostGone
+			return 0, cmp.Or(context.Cause(relaying), ErrHostGone)
 		}
 		switch m.Kind {
 		case stdout:
@@ -86,6 +111,37 @@ func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
 			return m.Code, nil
 		}
 	}
+}
+
+// awaitStallAndEnd returns true once the host does not answer and the guest's ctx has ended, and false when relaying ends.
+func (v *Visit) awaitStallAndEnd(relaying, ctx context.Context) bool {
+	for wasStalled := false; ; {
+		select {
+		case <-relaying.Done():
+			return false
+		case <-time.After(stallAfter):
+		}
+		isStalled := !v.hostAnswers(relaying) && !v.hostAnswers(relaying) // This process may have been the one that was suspended.
+		switch {
+		case relaying.Err() != nil:
+			return false
+		case isStalled && ctx.Err() != nil:
+			return true
+		case isStalled && !wasStalled && v.OnStall != nil:
+			v.OnStall()
+		}
+		wasStalled = isStalled
+	}
+}
+
+// hostAnswers makes a claim that is from nobody, which any host turns down.
+func (v *Visit) hostAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	defer cancel()
+	if visit := Ask(ctx, v.home, Request{Claims: true}); visit != nil {
+		visit.link.Close()
+	}
+	return ctx.Err() == nil
 }
 
 // WriteLines writes each line by itself, so that no other writer to a pipe comes inside one.

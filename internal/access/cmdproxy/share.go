@@ -26,15 +26,18 @@ const (
 
 // A Request is a command to run.
 type Request struct {
-	Args    []string
-	Dir     string // the guest's working directory
-	Files   string // see FilesID
-	Umask   uint32
-	Zone    TimeZone // in which the command prints times
-	Columns int      // of the guest's terminal, or 0
+	Args []string
+	// Findings are what the guest has found out for the command, such as the contents of a small input.
+	Findings map[string][]byte
+	Dir      string // the guest's working directory
+	Files    string // see FilesID
+	Group    int    // that of the files which the guest would make
+	Umask    uint32
+	Zone     TimeZone // in which the command prints times
+	Columns  int      // of the guest's terminal, or 0
 	// Endless is set if the command may not end by itself: it streams an input that
-	// has not ended, or runs until it is signalled.
-	Endless bool
+	// has not ended, or runs until it is signalled. In the second case, Stays is set too.
+	Endless, Stays bool
 	// Resumes is set if such a command starts again elsewhere when its host ends.
 	Resumes bool
 	// Claims is set if this is no command, but a mount that needs the home itself.
