@@ -348,7 +348,17 @@ const (
 
 // AddToGroup puts users in a group, which it makes if need be. For administrators.
 func (c *Client) AddToGroup(ctx context.Context, group string, users ...string) error {
+	return c.AddToGroupIf(ctx, nil, group, users...)
+}
+
+// AddToGroupIf is [Client.AddToGroup], unless check refuses the very policy that would be changed. A nil check refuses none.
+func (c *Client) AddToGroupIf(ctx context.Context, check func(*Policy) error, group string, users ...string) error {
 	return c.editAsAdmin(ctx, "add to group", group, func(d *draft) error {
+		if check != nil {
+			if err := check(publicPolicy(d.before)); err != nil {
+				return err
+			}
+		}
 		if err := checkLabel("group", group); err != nil {
 			return err
 		}
