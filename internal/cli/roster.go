@@ -52,6 +52,9 @@ something, or more than a fifth of a small team, it changes nothing without --ma
 				if err != nil {
 					return err
 				}
+				if people.Earlier, err = roster.LoadSeen(a.home); err != nil {
+					return err
+				}
 				plan, err := people.Plan(policy, f.groups)
 				if err != nil {
 					return err
@@ -60,7 +63,7 @@ something, or more than a fifth of a small team, it changes nothing without --ma
 					f.maxRemovals = plan.UsualRemovals
 				}
 				a.sayLeftAlone(people, plan, f.groups)
-				return a.followPlan(ctx, c, plan, &f)
+				return a.followPlan(ctx, c, plan, people.Earlier, &f)
 			})
 		},
 	}
@@ -81,6 +84,9 @@ func (a *app) sayLeftAlone(people *roster.Roster, plan *roster.Plan, groups []st
 	if people.Nameless > 0 {
 		a.say("It passes over %s with an empty name.", count(people.Nameless, "row"))
 	}
+	if !people.HasStatus {
+		a.say("It finds no column of status, so it takes everybody in the file for active. If there is one, give --status-column.")
+	}
 	named := people.Groups()
 	if len(groups) == 0 && len(named) > 0 {
 		a.say("No group is changed until you name it with --groups. The file has: %s.", someOf(named))
@@ -100,7 +106,7 @@ func someOf(names []string) string {
 }
 
 // followPlan lists the changes of a plan that it refuses, as in a dry run.
-func (a *app) followPlan(ctx context.Context, c *client.Client, plan *roster.Plan, f *rosterFlags) error {
+func (a *app) followPlan(ctx context.Context, c *client.Client, plan *roster.Plan, seen roster.Seen, f *rosterFlags) error {
 	isTooMany := plan.Removals > f.maxRemovals
 	for _, step := range plan.Steps {
 		if !f.dryRun && !isTooMany {
@@ -114,6 +120,12 @@ func (a *app) followPlan(ctx context.Context, c *client.Client, plan *roster.Pla
 			} else {
 				fmt.Fprintln(a.stdout, strings.TrimSpace(fmt.Sprint(step.Action, " ", printable(user), " ", printable(step.Group))))
 			}
+		}
+	}
+	if !f.dryRun && !isTooMany {
+		seen.Add(plan.Seen)
+		if err := seen.Save(a.home); err != nil {
+			return err
 		}
 	}
 	switch {

@@ -37,6 +37,8 @@ type Plan struct {
 	Administrators []string
 	// Removals counts the people who lose anything. More than UsualRemovals suggest a file that is wrong or incomplete.
 	Removals, UsualRemovals int
+	// Seen has the accounts of those who stay, for the next run.
+	Seen Seen
 }
 
 // Plan compares the roster with a policy. Of the groups it changes only those that are given.
@@ -45,7 +47,7 @@ func (r *Roster) Plan(policy *client.Policy, groups []string) (*Plan, error) {
 	if err := r.checkGroups(groups); err != nil {
 		return nil, err
 	}
-	people, err := r.match(policy.Users)
+	people, err := r.match(policy.Users, groups)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +57,7 @@ func (r *Roster) Plan(policy *client.Policy, groups []string) (*Plan, error) {
 	for _, u := range policy.Users {
 		person := people[u.Name]
 		signsOn := slices.Contains(u.Groups, signon.Group)
-		hasLeft := person == nil || person.HasLeft
+		hasLeft := person == nil || person.HasLeft || r.hasPassedOn(u, person)
 		switch {
 		case isGone(u), !hasDevice(u) && !signsOn && !hasLeft:
 			continue // Groups would go to whoever is next given the name.
@@ -69,6 +71,7 @@ func (r *Roster) Plan(policy *client.Policy, groups []string) (*Plan, error) {
 			p.Removals++
 		default:
 			p.compareGroups(u, person, groups, removed, added)
+			r.note(p, u, person)
 		}
 		governed++
 	}
@@ -84,22 +87,6 @@ func hasDevice(u client.User) bool {
 
 func isGone(u client.User) bool {
 	return !hasDevice(u) && len(u.Groups) == 0 && u.Rules == 0 && !u.Admin
-}
-
-// match finds each user's person. One who was approved by hand may have capitals, or a whole address.
-func (r *Roster) match(users []client.User) (map[string]*Person, error) {
-	people, taken := map[string]*Person{}, map[*Person]string{}
-	for _, u := range users {
-		person := r.People[r.keyOf(u.Name)]
-		if person == nil || isGone(u) {
-			continue
-		}
-		if other := taken[person]; other != "" {
-			return nil, fmt.Errorf("one row could mean the user %q or %q: revoke one of them", other, u.Name)
-		}
-		people[u.Name], taken[person] = person, u.Name
-	}
-	return people, nil
 }
 
 func (p *Plan) compareGroups(u client.User, person *Person, groups []string, removed, added map[string][]string) {

@@ -1,5 +1,5 @@
 // Package roster brings groups and leavers in line with a directory's export. It reads the file (read.go),
-// plans in pure code (plan.go), and carries the plan out with the public client.
+// finds each user's row (names.go), plans in pure code (plan.go), and carries the plan out with the public client.
 //
 //   - What cannot be understood is an error, and never counts as a person who has left.
 //   - Only the groups that the caller names are changed, so no other is filled by a group of its name in the directory.
@@ -20,7 +20,6 @@ import (
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 
-	"forkguard.dev/forkguard/internal/access/signon"
 	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
@@ -33,34 +32,53 @@ type Format struct {
 
 // A Roster is what an export says.
 type Roster struct {
-	People    map[string]*Person // by user name
+	People    map[string]*Person // by all of a person's names, with spaces between them
 	HasGroups bool               // it has such a column
-	Nameless  int                // rows that name nobody
+	HasStatus bool
+	Nameless  int // rows that name nobody
+	// Earlier is for the caller to set, before it plans.
+	Earlier Seen
+
 	domain    string
+	idHeading string               // as wordOf gives it
+	mentions  map[string][]mention // by name
+	unnamed   []mention            // one for each row that has no login
 }
 
-// A Person is all the rows that have one name.
+// A Person is all the rows that have the same names.
 type Person struct {
 	HasLeft bool
+	ID      string   // of the account in the directory, if the file has that
 	Groups  []string // as groupKey gives them
 	lists   []string // cells of groups, until it is known what parts them
 }
 
-// The usual headings, as wordOf gives them. Of a user's columns the earliest here is taken, and of the others all are.
+// The usual headings, as wordOf gives them. All the columns that have one are taken.
 var (
-	userHeadings     = []string{"email", "emailaddress", "primaryemail", "mail", "userprincipalname", "user", "username", "login", "uid", "samaccountname"}
+	userHeadings = []string{"email", "emailaddress", "primaryemail", "primaryemailaddress", "primarysmtpaddress", "workemail", "useremail", "mail",
+		"userprincipalname", "upn", "login", "userlogin", "username", "user", "uid", "samaccountname"}
 	oneGroupHeadings = []string{"group", "groupname"} // whose cells are no lists
 	groupsHeadings   = []string{"groups", "group", "groupname", "memberof"}
-	activeHeadings   = []string{"status", "active", "enabled", "accountenabled"}
-	inactiveHeadings = []string{"suspended", "disabled", "inactive", "deactivated"}
+	activeHeadings   = []string{"status", "accountstatus", "userstatus", "signinstatus", "active", "isactive", "enabled", "isenabled", "accountenabled", "signinallowed"}
+	inactiveHeadings = []string{"suspended", "disabled", "inactive", "deactivated", "archived", "blocked", "blockcredential", "blocksignin", "signinblocked"}
+	idHeadings       = []string{"objectid", "objectguid", "id", "userid"} // of which the earliest here is taken
 )
+
+// statusLike is a heading that may say who has left, and surelyStatusLike one that may do so even beside a usual one.
+var (
+	statusLike       = regexp.MustCompile(`status|a[ck]tiv(e|o|a|iert)?$|actif|enabled|^(account|user|employment)state$|block|bloq|gesperrt|disabl|suspen|deactivat|deaktiv|archiv|terminat|deleted|leav|^left`)
+	surelyStatusLike = regexp.MustCompile(`^(is|account|user)*(disabled|suspended|deactivated|blocked|archived|terminated|deleted)$|^employ(ment|ee)status$`)
+)
+
+// opaqueID is one that no spreadsheet has made of a row's number, or rounded.
+var opaqueID = regexp.MustCompile(`^[\w-]{16,}$`)
 
 // The words of a status. A spreadsheet translates true and false.
 var (
 	yesWords  = []string{"true", "yes", "y", "1", "wahr", "vrai", "verdadero", "vero", "waar", "verdadeiro"}
 	noWords   = []string{"false", "no", "n", "0", "falsch", "faux", "falso", "onwaar"}
-	stayWords = []string{"active", "enabled", "staged", "provisioned", "pending", "recovery", "passwordexpired", "lockedout"}
-	leftWords = []string{"inactive", "disabled", "suspended", "deactivated", "deprovisioned", "terminated", "archived", "deleted", "left"}
+	stayWords = []string{"active", "enabled", "staged", "provisioned", "pending", "recovery", "pendinguseraction", "passwordreset", "passwordexpired", "lockedout", "allowed"}
+	leftWords = []string{"inactive", "disabled", "suspended", "deactivated", "deprovisioned", "terminated", "archived", "deleted", "left", "blocked"}
 )
 
 var aside = regexp.MustCompile(`\[.*\]|[^\pL\pN]`)
@@ -70,7 +88,7 @@ func wordOf(cell string) string { return strings.ToLower(aside.ReplaceAllString(
 
 // groupKey makes "release-team" of "Release Team".
 func groupKey(name string) string {
-	return strings.ToLower(norm.NFC.String(strings.Join(strings.Fields(trim(name)), "-")))
+	return strings.ToLower(norm.NFKC.String(strings.Join(strings.Fields(trim(name)), "-")))
 }
 
 func trim(cell string) string {
@@ -85,7 +103,10 @@ func Read(file []byte, f Format) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Roster{People: map[string]*Person{}, HasGroups: len(c.groups) > 0, domain: f.Domain}
+	r := &Roster{People: map[string]*Person{}, HasGroups: len(c.groups) > 0, HasStatus: len(c.status) > 0, domain: f.Domain, mentions: map[string][]mention{}}
+	if len(c.ids) > 0 {
+		r.idHeading = wordOf(c.headings[c.ids[0]])
+	}
 	for {
 		row, err := table.Read()
 		if err == io.EOF {
@@ -94,15 +115,20 @@ func Read(file []byte, f Format) (*Roster, error) {
 			return nil, err
 		}
 		isUnfinished := table.InputOffset() == int64(len(text)) && !strings.HasSuffix(text, "\n")
-		if err := r.add(row, c, isUnfinished); err != nil {
-			line, _ := table.FieldPos(0)
+		line, _ := table.FieldPos(0)
+		if err := r.add(row, c, line, isUnfinished); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
 	}
 	if len(r.People) == 0 {
 		return nil, errors.New("it lists nobody")
 	}
+	if len(r.unnamed)-r.Nameless > len(r.People)/2 && !c.isUserGiven {
+		i := slices.IndexFunc(r.unnamed, func(m mention) bool { return m.cell != "" })
+		return nil, fmt.Errorf("most of its names are no logins, such as %v: %s", r.unnamed[i], chooseColumn)
+	}
 	r.splitLists()
+	r.dropFalseIDs()
 	return r, nil
 }
 
@@ -119,18 +145,49 @@ func decode(file []byte) string {
 
 // columns are places in a row.
 type columns struct {
-	headings       []string
-	user           int
-	groups, status []int
-	leaverStatus   []string
+	headings                   []string
+	users, groups, status, ids []int
+	isUserGiven, isStatusGiven bool
+	leaverStatus               []string
+}
+
+// maxTitleRows may stand above the headings.
+const maxTitleRows = 10
+
+// readHeadings passes over titles, which are rows of one cell at most above a row of several.
+func readHeadings(text string, separator rune) (*csv.Reader, []string) {
+	open := func() *csv.Reader {
+		table := csv.NewReader(strings.NewReader(text))
+		table.Comma, table.FieldsPerRecord, table.TrimLeadingSpace = separator, -1, separator != '\t'
+		return table
+	}
+	table := open()
+	for range maxTitleRows + 1 {
+		row, err := table.Read()
+		if err != nil {
+			break
+		}
+		if filled := slices.DeleteFunc(slices.Clone(row), func(cell string) bool { return trim(cell) == "" }); len(filled) > 1 {
+			return table, row
+		} else if len(filled) == 1 && (slices.Contains(userHeadings, wordOf(filled[0])) || address.FindString(filled[0]) == trim(filled[0])) {
+			break
+		}
+	}
+	table = open()
+	row, _ := table.Read() // With none, the caller finds no heading.
+	return table, row
 }
 
 // open reads the headings, with the separator that gives most of them.
 func (f Format) open(text string) (table *csv.Reader, c columns, err error) {
+	hasUser := func(row []string) bool {
+		return slices.ContainsFunc(row, func(heading string) bool {
+			return slices.Contains(userHeadings, wordOf(heading)) || f.UserColumn != "" && wordOf(heading) == wordOf(f.UserColumn)
+		})
+	}
 	for _, separator := range ",;\t" {
-		reader := csv.NewReader(strings.NewReader(text))
-		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
-		if row, err := reader.Read(); err == nil && len(row) > len(c.headings) {
+		reader, row := readHeadings(text, separator)
+		if hasUser(row) == hasUser(c.headings) && len(row) > len(c.headings) || hasUser(row) && !hasUser(c.headings) {
 			table, c.headings = reader, row
 		}
 	}
@@ -154,20 +211,35 @@ func (f Format) open(text string) (table *csv.Reader, c columns, err error) {
 	for _, status := range f.LeaverStatus {
 		c.leaverStatus = append(c.leaverStatus, wordOf(status))
 	}
-	switch users := find(f.UserColumn, userHeadings); {
+	c.users, c.ids, c.isUserGiven = find(f.UserColumn, userHeadings), find("", idHeadings), f.UserColumn != ""
+	switch {
 	case err != nil:
-	case users == nil:
+	case c.users == nil:
 		err = fmt.Errorf("its first line must have a heading such as email or user, or the one that --user-column gives, but has: %.300s", strings.Join(c.headings, ", "))
 	case c.leaverStatus != nil && len(c.status) != 1:
 		err = errors.New("say with --status-column which column --leaver-status is about")
-	default:
-		c.user = users[0]
 	}
+	c.isStatusGiven = f.StatusColumn != "" || f.LeaverStatus != nil
 	return table, c, err
 }
 
+// checkUnknownStatus refuses a cell that may call its person a leaver, in a column that is not taken for the status.
+func (c columns) checkUnknownStatus(i int, cell string) error {
+	if c.isStatusGiven || cell == "" || slices.Contains(c.status, i) || slices.Contains(c.users, i) || slices.Contains(c.groups, i) {
+		return nil
+	}
+	heading, word := wordOf(c.headings[i]), wordOf(cell)
+	saysLeft := slices.Contains(leftWords, word)
+	mayMatter := len(c.status) == 0 && (saysLeft || statusLike.MatchString(heading) && !slices.Contains(stayWords, word)) ||
+		surelyStatusLike.MatchString(heading) && (saysLeft || slices.Contains(yesWords, word))
+	if mayMatter {
+		return fmt.Errorf("%.100q under %.100q may say who has left: name the column that does with --status-column, and its values for leavers with --leaver-status", cell, c.headings[i])
+	}
+	return nil
+}
+
 // add takes a short row, since spreadsheets leave out empty cells at the end.
-func (r *Roster) add(row []string, c columns, isUnfinished bool) error {
+func (r *Roster) add(row []string, c columns, line int, isUnfinished bool) error {
 	cell := func(i int) string {
 		if i >= len(row) {
 			return ""
@@ -181,25 +253,46 @@ func (r *Roster) add(row []string, c columns, isUnfinished bool) error {
 		return errors.New("it has more cells than there are headings")
 	case len(row) < count && isUnfinished:
 		return errors.New("the file seems cut short")
-	case strings.Contains(cell(c.user), "@") && r.domain == "":
-		return fmt.Errorf("%.100q is an address, so give your own domain with --domain", cell(c.user))
-	case cell(c.user) == "":
-		r.Nameless++
-		return nil
+	}
+	names := r.namesOf(cell, c, line)
+	var own []string
+	for _, m := range names {
+		if m.isSure && m.isAddress() && r.domain == "" {
+			return fmt.Errorf("%.100q is an address, so give your own domain with --domain", m.cell)
+		}
+		if m.isSure && !slices.Contains(own, m.name) {
+			own = append(own, m.name)
+		}
 	}
 	hasLeft := false
-	for _, i := range c.status {
-		saysSo, err := c.meansLeft(c.headings[i], cell(i))
-		if err != nil {
+	for i := range c.headings {
+		err := c.checkUnknownStatus(i, cell(i))
+		if slices.Contains(c.status, i) {
+			var saysSo bool
+			saysSo, err = c.meansLeft(c.headings[i], cell(i))
+			hasLeft = hasLeft || saysSo
+		}
+		if err != nil && own != nil {
 			return err
 		}
-		hasLeft = hasLeft || saysSo
 	}
-	name := r.keyOf(cell(c.user))
+	name := strings.Join(own, " ")
 	p := r.People[name]
 	if p == nil {
 		p = &Person{HasLeft: hasLeft}
-		r.People[name] = p
+		r.introduce(p, names, mention{heading: c.headings[c.users[0]], line: line})
+	}
+	if own == nil {
+		r.Nameless++
+		return nil
+	}
+	r.People[name] = p
+	if len(c.ids) > 0 && opaqueID.MatchString(cell(c.ids[0])) {
+		if id := strings.ToLower(cell(c.ids[0])); p.ID == "" || p.ID == id {
+			p.ID = id
+		} else { // They are those of memberships, or of two accounts.
+			r.idHeading = ""
+		}
 	}
 	if p.HasLeft != hasLeft {
 		return fmt.Errorf("%.100q is listed both as active and as not. If a newcomer has a leaver's name, revoke the leaver and take out that row", name)
@@ -217,10 +310,19 @@ func (r *Roster) add(row []string, c columns, isUnfinished bool) error {
 	return nil
 }
 
-// keyOf takes any name, since one that no sign-on gives may have been approved by hand.
-func (r *Roster) keyOf(login string) string {
-	name, _ := signon.UserName(login, r.domain)
-	return name
+// introduce records where a person is named. blank stands for a row that has no name.
+func (r *Roster) introduce(p *Person, names []mention, blank mention) {
+	for _, m := range names {
+		m.person = p
+		r.mentions[m.name] = append(r.mentions[m.name], m)
+	}
+	if !slices.ContainsFunc(names, func(m mention) bool { return m.isSure && m.isLogin() }) {
+		if len(names) > 0 && names[0].isSure {
+			blank = names[0]
+		}
+		blank.person = p
+		r.unnamed = append(r.unnamed, blank)
+	}
 }
 
 // meansLeft does not guess what yes means under a heading that it does not know.
@@ -265,5 +367,21 @@ func (r *Roster) splitLists() {
 			p.addGroup(name)
 		}
 		p.lists = nil
+	}
+}
+
+// dropFalseIDs forgets a column of IDs unless it has one for each person. It may be about groups, or memberships.
+func (r *Roster) dropFalseIDs() {
+	owners := map[string]bool{}
+	for _, p := range r.People {
+		if owners[p.ID] {
+			r.idHeading = ""
+		}
+		owners[p.ID] = p.ID != ""
+	}
+	if r.idHeading == "" {
+		for _, p := range r.People {
+			p.ID = ""
+		}
 	}
 }

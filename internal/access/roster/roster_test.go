@@ -158,3 +158,80 @@ func TestAGroupWithACommaInItsNameIsNotTwo(t *testing.T) {
 		}
 	}
 }
+
+// Bob and carol sign on, and bot does not.
+func TestOnlyLeaversAreRevoked(t *testing.T) {
+	users := []client.User{user("bob", "signon"), user("carol", "signon"), user("bot")}
+	const entra, carol = "userPrincipalName,displayName,mail,accountEnabled\n", "carol@example.com,Carol Cole,carol@example.com,False\n"
+	for name, test := range map[string]struct{ file, userColumn, refusal string }{
+		"Microsoft 365":            {file: "Block credential,DirSyncEnabled,State,User principal name\nFalse,,WA,bob@example.com\nTrue,,WA,carol@example.com\n"},
+		"Okta":                     {file: "User,Login,Status\nBob Best,bob@example.com,ACTIVE\nCarol Cole,carol@example.com,SUSPENDED\n"},
+		"Okta's reports":           {file: "user.fullName,user.login,user.status\nBob,bob@example.com,ACTIVE\nCarol,carol@example.com,DEPROVISIONED\n"},
+		"a namesake":               {file: "User,Login,Status\nCarol,bob@example.com,ACTIVE\nBob,carol@example.com,SUSPENDED\n"},
+		"no mailbox":               {file: entra + "bob@example.com,Bob Best,,True\n" + carol},
+		"another mail":             {file: entra + "bob@example.com,Bob Best,bob.best@example.com,True\n" + carol},
+		"another principal name":   {file: entra + "e17@example.onmicrosoft.com,Bob Best,bob@example.com,True\n" + carol},
+		"a second account":         {file: entra + "bob@example.com,,bob@example.com,True\nadm-bob@example.com,,bob@example.com,True\n" + carol},
+		"pasted from a mail":       {file: "email,status\nBob Best <bob@example.com>,active\nmailto:carol@example.com,left\n"},
+		"a title":                  {file: "Staff, as of January;\n;\nemail;Account Status\nbob@example.com;Allowed\ncarol@example.com;Blocked\n"},
+		"a leaver is a manager":    {file: "email,manager\nbob@example.com,carol@example.com\n"},
+		"a leaver with no name":    {file: "mail,enabled\nbob@example.com,true\n,false\n"},
+		"a chosen column":          {file: entra + "bob@example.com,,carol@example.com,True\n" + carol, userColumn: "userPrincipalName"},
+		"an inherited mailbox":     {file: entra + "bob@example.com,,carol@example.com,True\n" + carol, refusal: `"mail"`},
+		"a disabled twin":          {file: entra + "bob@example.com,,bob@example.com,True\nadm-bob@example.com,,bob@example.com,False\n", refusal: `"mail"`},
+		"an empty cell":            {file: "mail,enabled\n,true\ncarol@example.com,true\n", refusal: `"mail" in line 2`},
+		"an empty chosen cell":     {file: entra + "bob@example.com,Bob Best,,True\n" + carol, userColumn: "mail", refusal: `"userPrincipalName"`},
+		"a bare name":              {file: "email,username\nrobert@example.com,bob\n", refusal: `"username"`},
+		"a leaver's bare name":     {file: "email,uid,status\nbob@example.com,,active\nx@example.com,bot,left\n", refusal: `"uid"`},
+		"the tenant's domain":      {file: "User principal name\nbob@example.onmicrosoft.com\n", refusal: `"User principal name"`},
+		"only display names":       {file: "User,Sign-in name\nBob Best,bob@example.com\n", refusal: `"User"`},
+		"an unknown status":        {file: "email,Phase\nbob@example.com,Active\ncarol@example.com,Terminated\n", refusal: `"Phase"`},
+		"an unknown heading":       {file: "email,Anmeldung blockiert\nbob@example.com,FALSCH\ncarol@example.com,WAHR\n", refusal: `"Anmeldung blockiert"`},
+		"a second, unknown status": {file: "email,status,Is suspended\nbob@example.com,active,no\ncarol@example.com,active,yes\n", refusal: `"Is suspended"`},
+	} {
+		var p *Plan
+		r, err := Read([]byte(test.file), Format{Domain: "example.com", UserColumn: test.userColumn})
+		if err == nil {
+			p, err = r.Plan(&client.Policy{Users: users}, nil)
+		}
+		if test.refusal != "" {
+			if err == nil || !strings.Contains(err.Error(), test.refusal) {
+				t.Errorf("%s: %+v, %v, which does not name %s", name, p, err, test.refusal)
+			}
+		} else if err != nil || !reflect.DeepEqual(p.Steps, []Step{{Revoke, "", []string{"carol"}}}) {
+			t.Errorf("%s: %+v, %v", name, p, err)
+		}
+	}
+}
+
+func TestAnAddressThatPassesToANewcomerRevokesTheLeaver(t *testing.T) {
+	home, bob := t.TempDir(), user("bob", "signon")
+	run := func(id, device string) []Step {
+		r, err := Read([]byte("mail,objectId\nbob@example.com,"+strings.Repeat(id, 16)+"\n"), ours)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r.Earlier, err = LoadSeen(home); err != nil {
+			t.Fatal(err)
+		}
+		bob.Devices[0].Fingerprint = device
+		p, err := r.Plan(&client.Policy{Users: []client.User{bob}}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Earlier.Add(p.Seen)
+		if err := r.Earlier.Save(home); err != nil {
+			t.Fatal(err)
+		}
+		return p.Steps
+	}
+	if steps := append(run("a", "leaver's"), run("A", "leaver's")...); steps != nil {
+		t.Errorf("with one account the steps are %v", steps)
+	}
+	if steps := run("b", "leaver's"); !reflect.DeepEqual(steps, []Step{{Revoke, "", []string{"bob"}}}) {
+		t.Errorf("with another account the steps are %v", steps)
+	}
+	if steps := run("b", "newcomer's"); steps != nil {
+		t.Errorf("once the newcomer has the name the steps are %v", steps)
+	}
+}
