@@ -112,7 +112,7 @@ func call[Out any](ctx context.Context, c Caller, path string, in any) (out Out,
 	}
 }
 
-// Silence means that the service, or the servers behind it, did not answer in time.
+// Silence means that the service, or the servers or the provider behind it, did not answer in time.
 type Silence struct{ error }
 
 func (a Address) clientTLS() *tls.Config {

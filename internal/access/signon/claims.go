@@ -1,22 +1,13 @@
 package signon
 
 import (
-	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/coreos/go-oidc/v3/oidc"
-	"github.com/go-jose/go-jose/v4"
-	"golang.org/x/sync/singleflight"
 )
 
 // Demands give, for each of some claims, the values of which it must have one.
@@ -98,88 +89,4 @@ func UserName(login, homeDomain string) (name string, ok bool) {
 		login = local
 	}
 	return login, plainName.MatchString(local) && (!isAddress || plainName.MatchString(domain))
-}
-
-// An identity is a token that its issuer has signed for one audience, and that has not expired.
-type identity struct {
-	*oidc.IDToken
-	payload json.RawMessage
-	claims  map[string]any
-}
-
-// An issuer is a provider of identity tokens.
-type issuer struct {
-	url, keysFile string
-
-	asking singleflight.Group // guards the rest
-	known  *oidc.Provider
-	since  time.Time
-}
-
-// keepKeys is how long a key may still be believed after its provider has withdrawn it.
-const keepKeys = 15 * time.Minute
-
-var providerClient = &http.Client{Timeout: 20 * time.Second}
-
-func (i *issuer) discover(ctx context.Context) (*oidc.Provider, error) {
-	known, err, _ := i.asking.Do("", func() (any, error) {
-		if i.known == nil || time.Since(i.since) > keepKeys {
-			provider, err := oidc.NewProvider(oidc.ClientContext(ctx, providerClient), i.url)
-			if err != nil {
-				return nil, fmt.Errorf("asking the provider %s: %v", i.url, err)
-			}
-			i.known, i.since = provider, time.Now()
-		}
-		return i.known, nil
-	})
-	provider, _ := known.(*oidc.Provider)
-	return provider, err
-}
-
-func (i *issuer) verifier(ctx context.Context, audience string) (*oidc.IDTokenVerifier, error) {
-	config := &oidc.Config{ClientID: audience}
-	if i.keysFile == "" {
-		provider, err := i.discover(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return provider.Verifier(config), nil
-	}
-	text, err := os.ReadFile(i.keysFile)
-	if err != nil {
-		return nil, err
-	}
-	var set jose.JSONWebKeySet
-	if err := json.Unmarshal(text, &set); err != nil || len(set.Keys) == 0 {
-		return nil, fmt.Errorf("%s holds no JSON Web Key Set", i.keysFile)
-	}
-	keys := new(oidc.StaticKeySet)
-	for _, key := range set.Keys {
-		keys.PublicKeys = append(keys.PublicKeys, key.Public().Key)
-	}
-	config.SupportedSigningAlgs = []string{oidc.RS256, oidc.ES256, oidc.ES384, oidc.ES512, oidc.EdDSA}
-	return oidc.NewVerifier(i.url, keys, config), nil
-}
-
-func (i *issuer) verify(ctx context.Context, raw, audience string) (*identity, error) {
-	verifier, err := i.verifier(ctx, audience)
-	if err != nil {
-		return nil, err
-	}
-	token, err := verifier.Verify(ctx, raw)
-	switch {
-	case err != nil:
-		return nil, refusef("the identity token is not valid: %v", err)
-	case len(token.Audience) > 1:
-		return nil, refusef("the identity token is for other audiences too, who could have sent it")
-	case token.Subject == "":
-		return nil, refusef("the identity token has no subject")
-	}
-	id := &identity{IDToken: token}
-	if err := token.Claims(&id.payload); err != nil {
-		return nil, err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(id.payload))
-	decoder.UseNumber() // or a long ID would equal its neighbours
-	return id, decoder.Decode(&id.claims)
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 type trade struct {
@@ -65,6 +66,9 @@ func (j *jobs) trade(ctx context.Context, in trade) (Loan, error) {
 	if err != nil {
 		return Loan{}, err
 	}
+	if len(token.Audience) > 1 {
+		return Loan{}, refusef("the identity token is for other audiences too, who could have sent it")
+	}
 	if err := l.Claims.check(token); err != nil {
 		return Loan{}, err
 	}
@@ -86,13 +90,19 @@ type lender struct {
 	issuer issuer
 
 	asking singleflight.Group // guards latest
-	latest Loan
+	latest datedLoan
+}
+
+// A datedLoan was made under a policy of at least some number.
+type datedLoan struct {
+	Loan
+	policy uint64
 }
 
 // try finds at the start what would fail every job.
 func (l *lender) try(ctx context.Context) error {
 	if l.KeysFile != "" {
-		if _, err := l.issuer.verifier(ctx, ""); err != nil {
+		if _, err := readKeys(l.KeysFile); err != nil {
 			return err
 		}
 	}
@@ -107,36 +117,39 @@ func (l *lender) try(ctx context.Context) error {
 	return nil
 }
 
-// lend returns a token that lasts for the rule's time, and up to a quarter more.
+// lend returns a token that lasts for the rule's time, and up to a quarter more. It is none from before the
+// policy's latest change, since a token keeps the keys and the past of a directory that becomes private.
 func (l *lender) lend(ctx context.Context) (Loan, error) {
-	loan, err, _ := l.asking.Do("", func() (any, error) {
-		if err := l.checkMaker(ctx); err != nil {
-			return Loan{}, err
-		}
-		if time.Until(l.latest.Expires) >= l.TTL {
-			working, err := l.client.Tokens(ctx, "")
-			if err != nil || slices.ContainsFunc(working, func(t client.TokenInfo) bool { return t.ID == l.latest.ID }) {
-				return l.latest, err
-			}
-		}
-		spec := client.TokenSpec{Name: l.Name, Dirs: l.Paths, ReadOnly: !l.Write, TTL: l.TTL + l.TTL/4, NoInnerZones: true}
-		token, info, err := l.client.CreateToken(ctx, spec)
-		l.latest = Loan{token, info.ID, info.Expires}
-		return l.latest, err
-	})
-	return loan.(Loan), err
-}
-
-// checkMaker refuses an administrator, who reads every directory: taking her out of a directory's readers would stop no job.
-func (l *lender) checkMaker(ctx context.Context) error {
 	policy, err := l.client.Policy(ctx)
 	if err != nil {
-		return err
+		return Loan{}, err
 	}
+	// An administrator reads every directory: taking her out of a directory's readers would stop no job.
 	if maker := userOf(policy, l.client.Status().User, ""); maker.Admin {
-		return fmt.Errorf("%s is an administrator, whom no directory can shut out: run the service for jobs as another user", maker.Name)
+		return Loan{}, fmt.Errorf("%s is an administrator, whom no directory can shut out: run the service for jobs as another user", maker.Name)
 	}
-	return nil
+	for {
+		shared, err, _ := l.asking.Do("", func() (any, error) {
+			err := l.renew(ctx, policy.Number)
+			return l.latest, err
+		})
+		if loan := shared.(datedLoan); err != nil || loan.policy >= policy.Number { // or else it was an earlier job's call
+			return loan.Loan, err
+		}
+	}
+}
+
+func (l *lender) renew(ctx context.Context, policy uint64) error {
+	if l.latest.policy >= policy && time.Until(l.latest.Expires) >= l.TTL {
+		working, err := l.client.Tokens(ctx, "")
+		if err != nil || slices.ContainsFunc(working, func(t client.TokenInfo) bool { return t.ID == l.latest.ID }) {
+			return err
+		}
+	}
+	spec := client.TokenSpec{Name: l.Name, Dirs: l.Paths, ReadOnly: !l.Write, TTL: l.TTL + l.TTL/4, NoInnerZones: true}
+	token, info, err := l.client.CreateToken(ctx, spec)
+	l.latest = datedLoan{Loan{token, info.ID, info.Expires}, policy}
+	return err
 }
 
 // spent remembers the identity tokens that have been traded, across restarts too. Each is an empty file, in a folder for the hour in which it expires.
@@ -151,7 +164,7 @@ func hourOf(t time.Time) int64 { return t.Unix() / 3600 }
 func (s *spent) add(token *identity) error {
 	s.sweep(hourOf(time.Now()))
 	dir := filepath.Join(s.dir, fmt.Sprint(hourOf(token.Expiry)))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	name := fmt.Sprintf("%x", sha256.Sum256(token.payload))
@@ -161,7 +174,7 @@ func (s *spent) add(token *identity) error {
 	} else if err != nil {
 		return err
 	}
-	return f.Close()
+	return errors.Join(f.Close(), durable.SyncDir(dir))
 }
 
 func (s *spent) sweep(now int64) {

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 	"golang.org/x/sync/semaphore"
 
@@ -38,6 +38,8 @@ type people struct {
 	address  Address
 	log      *slog.Logger
 	turn     *semaphore.Weighted // see admit
+	// revocations takes a channel for the result of finishing all that are written down by then.
+	revocations chan chan error
 }
 
 func newPeople(ctx context.Context, c *client.Client, config *PeopleConfig, address Address, log *slog.Logger) (*people, error) {
@@ -49,6 +51,7 @@ func newPeople(ctx context.Context, c *client.Client, config *PeopleConfig, addr
 		return nil, fmt.Errorf("to enrol people this device must be an administrator's: have one run 'forkguard user admin %s yes'", c.Status().User)
 	}
 	p := &people{PeopleConfig: config, client: c, accounts: accounts{c}, issuer: issuer{url: config.Issuer}, address: address, log: log, turn: semaphore.NewWeighted(1)}
+	p.revocations = make(chan chan error)
 	log.Info("the provider must allow", "redirect", address.redirect(p.Port))
 	if err := p.accounts.prepare(ctx); err != nil {
 		return nil, err
@@ -94,20 +97,28 @@ func (p *people) identify(ctx context.Context, proof proof, purpose string) (acc
 	if err != nil {
 		return account{}, err
 	}
-	config := oauth2.Config{ClientID: p.ClientID, ClientSecret: p.ClientSecret, Endpoint: provider.Endpoint(), RedirectURL: p.address.redirect(p.Port).String()}
-	tokens, err := config.Exchange(oidc.ClientContext(ctx, providerClient), proof.Code, oauth2.VerifierOption(proof.Verifier))
-	if failed, ok := errors.AsType[*oauth2.RetrieveError](err); ok && failed.Response.StatusCode < 500 {
-		return account{}, refusef("the provider does not accept this sign-on: %s %s", failed.Response.Status, failed.ErrorCode)
-	} else if err != nil {
-		return account{}, fmt.Errorf("asking the provider %s: %v", p.Issuer, err)
+	config := oauth2.Config{ClientID: p.ClientID, ClientSecret: p.ClientSecret, RedirectURL: p.address.redirect(p.Port).String()}
+	tokens, err := p.issuer.redeem(ctx, provider, config, proof)
+	if err != nil {
+		return account{}, err
 	}
 	raw, _ := tokens.Extra("id_token").(string)
 	token, err := p.issuer.verify(ctx, raw, p.ClientID)
 	if err != nil {
 		return account{}, err
 	}
+	if len(token.Audience) > 1 && token.claims["azp"] != p.ClientID {
+		return account{}, refusef("the identity token is for other audiences too, and its azp does not say that it was issued to this service")
+	}
 	if token.Nonce != nonce(purpose) {
 		return account{}, refusef("that sign-on was made for another device, or another purpose")
+	}
+	wanted := append(slices.Collect(maps.Keys(p.Claims)), p.UserClaim)
+	if p.UserClaim == "email" {
+		wanted = append(wanted, "email_verified")
+	}
+	if err := p.issuer.addUserInfo(ctx, provider, tokens, token, wanted); err != nil {
+		return account{}, err
 	}
 	if err := errors.Join(p.checkAge(token), p.Claims.check(token)); err != nil {
 		return account{}, err
@@ -204,15 +215,34 @@ func (p *people) finishJoining(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, u := range policy.Users {
-		if len(u.Devices) > 0 && u.Devices[0].Fingerprint == string(fingerprint) && !u.Devices[0].Revoked {
-			if err := p.client.AddToGroup(ctx, Group, u.Name); err != nil {
-				return err
-			}
-		}
+	if err := p.addNewcomer(ctx, policy, string(fingerprint)); err != nil {
+		return err
 	}
 	_, err = p.client.Apply(ctx, client.Unlink(joiningFile))
 	return err
+}
+
+var errRevokedMeanwhile = errors.New("the newcomer has been revoked")
+
+// addNewcomer puts the user whose first device has a fingerprint in the group, unless that has been revoked, even since policy.
+func (p *people) addNewcomer(ctx context.Context, policy *client.Policy, fingerprint string) error {
+	isNewcomer := func(u client.User) bool {
+		return len(u.Devices) > 0 && u.Devices[0].Fingerprint == fingerprint && !u.Devices[0].Revoked
+	}
+	isStillThere := func(latest *client.Policy) error {
+		if !slices.ContainsFunc(latest.Users, isNewcomer) {
+			return errRevokedMeanwhile
+		}
+		return nil
+	}
+	i := slices.IndexFunc(policy.Users, isNewcomer)
+	if i < 0 {
+		return nil
+	}
+	if err := p.client.AddToGroupIf(ctx, isStillThere, Group, policy.Users[i].Name); !errors.Is(err, errRevokedMeanwhile) {
+		return err
+	}
+	return nil
 }
 
 func devicesOf(u client.User) (working []string) {
@@ -284,27 +314,4 @@ func checkRoom(u client.User, request client.Request) error {
 		return refusef("%s has had %d devices, so an administrator must approve the next", u.Name, maxDevicesEver)
 	}
 	return nil
-}
-
-func (p *people) revoke(ctx context.Context, in revocation) (user string, err error) {
-	who, err := p.identify(ctx, in.proof, toRevoke(in.Device))
-	if err != nil {
-		return "", err
-	}
-	isWorking := false
-	err = p.admit(ctx, who, func(u client.User) error {
-		if !slices.ContainsFunc(u.Devices, func(d client.Device) bool { return d.Name == in.Device }) {
-			return refusef("%s has no device %q, but has: %s", who.User, in.Device, strings.Join(devicesOf(u), ", "))
-		}
-		isWorking = slices.Contains(devicesOf(u), in.Device)
-		return p.accounts.bind(ctx, who)
-	})
-	if err != nil || !isWorking { // Revoking it again would change the keys of every directory.
-		return who.User, err
-	}
-	if err := p.client.Revoke(ctx, who.User, in.Device); err != nil {
-		return "", err
-	}
-	p.log.Info("revoked", "user", who.User, "device", in.Device, "subject", who.Subject)
-	return who.User, nil
 }

@@ -18,7 +18,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
+
+	"golang.org/x/net/netutil"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -39,6 +42,8 @@ type Service struct {
 	address Address
 	key     ed25519.PrivateKey
 	routes  *http.ServeMux
+	people  *people // or nil
+	door    doorkeeper
 }
 
 // New readies a service that callers reach at config.Address. It asks no provider, so that one's outage stops no other.
@@ -54,6 +59,7 @@ func New(ctx context.Context, c *client.Client, config *Config, options Options)
 		if err != nil {
 			return nil, err
 		}
+		s.people = p
 		handle(s, startPath, p.start)
 		handle(s, greetPath, p.greet)
 		handle(s, enrolPath, p.enrol)
@@ -83,8 +89,18 @@ func (s *Service) Serve(ctx context.Context, listener net.Listener) error {
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	server.SetKeepAlivesEnabled(false)
+	if s.people != nil {
+		var revoking sync.WaitGroup
+		defer revoking.Wait()
+		serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		revoking.Go(func() { s.people.keepRevoking(serving) })
+	}
+	s.door.Listener = listener
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(tls.NewListener(listener, config)) }()
+	go func() {
+		failed <- server.Serve(tls.NewListener(netutil.LimitListener(&s.door, maxConnections), config))
+	}()
 	select {
 	case err := <-failed:
 		return err
@@ -120,6 +136,9 @@ func handle[In, Out any](s *Service, path string, call func(context.Context, In)
 			http.Error(w, err.Error(), statusOf(err))
 			return
 		}
+		if path != startPath { // which anybody is granted
+			s.door.charge(r.RemoteAddr, -1, time.Now())
+		}
 		json.NewEncoder(w).Encode(out)
 	})
 }
@@ -128,7 +147,7 @@ func statusOf(err error) int {
 	switch {
 	case errors.As(err, new(refusal)):
 		return http.StatusForbidden
-	case errors.Is(err, client.ErrNoAnswer):
+	case errors.Is(err, client.ErrNoAnswer), errors.As(err, new(outage)):
 		return http.StatusGatewayTimeout
 	}
 	return http.StatusBadGateway

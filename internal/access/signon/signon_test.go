@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,18 +48,30 @@ func (c claims) with(more claims) claims {
 type provider struct {
 	*httptest.Server
 	key   *ecdsa.PrivateKey
-	codes sync.Map // of url.Values
+	codes sync.Map     // of url.Values
+	down  atomic.Value // the path that gives 503
+	calls atomic.Int32 // of /token
 }
 
 func newProvider(t *testing.T) *provider {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	must(t, err)
 	mux := http.NewServeMux()
-	p := &provider{Server: httptest.NewServer(mux), key: key}
+	p := &provider{key: key}
+	p.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/token" {
+			p.calls.Add(1)
+		}
+		if p.down.Load() == r.URL.Path {
+			http.Error(w, "down", http.StatusServiceUnavailable)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	}))
 	t.Cleanup(p.Close)
 	mux.HandleFunc("/.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(claims{"issuer": p.URL, "authorization_endpoint": p.URL + "/auth", "token_endpoint": p.URL + "/token",
-			"jwks_uri": p.URL + "/keys", "id_token_signing_alg_values_supported": []string{"ES256"}})
+			"userinfo_endpoint": p.URL + "/userinfo", "jwks_uri": p.URL + "/keys", "id_token_signing_alg_values_supported": []string{"ES256"}})
 	})
 	mux.HandleFunc("/keys", func(w http.ResponseWriter, _ *http.Request) { w.Write(p.keySet()) })
 	mux.HandleFunc("/auth", func(w http.ResponseWriter, r *http.Request) {
@@ -68,6 +81,9 @@ func newProvider(t *testing.T) *provider {
 		http.Redirect(w, r, query.Get("redirect_uri")+"?"+url.Values{"code": {code}, "state": query["state"]}.Encode(), http.StatusFound)
 	})
 	mux.HandleFunc("/token", p.redeem)
+	mux.HandleFunc("/userinfo", func(w http.ResponseWriter, r *http.Request) { // The access token is the answer.
+		fmt.Fprint(w, strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	})
 	return p
 }
 
@@ -87,7 +103,9 @@ func (p *provider) redeem(w http.ResponseWriter, r *http.Request) {
 	json.Unmarshal([]byte(query.Get("claims")), &person)
 	token := p.sign(claims{"aud": "forkguard", "nonce": query.Get("nonce"), "auth_time": time.Now().Unix()}.with(person))
 	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(claims{"access_token": "unused", "id_token": token})
+	more, _ := person["userinfo"].(map[string]any)
+	info, _ := json.Marshal(claims{"sub": person["sub"]}.with(more))
+	json.NewEncoder(w).Encode(claims{"access_token": string(info), "id_token": token})
 }
 
 func (p *provider) sign(c claims) string {
