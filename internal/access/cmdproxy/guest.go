@@ -121,7 +121,10 @@ func (v *Visit) awaitStallAndEnd(relaying, ctx context.Context) bool {
 			return false
 		case <-time.After(stallAfter):
 		}
-		isStalled := !v.hostAnswers(relaying) && !v.hostAnswers(relaying) // This process may have been the one that was suspended.
+		isStalled := !v.hostAnswers(relaying)
+		if isStalled { // This process may have been the one that was suspended.
+			isStalled = !v.hostAnswers(relaying)
+		}
 		switch {
 		case relaying.Err() != nil:
 			return false
