@@ -44,7 +44,7 @@ func TestAPurgeSparesWhatAWriterHasPlantedFromOtherFiles(t *testing.T) {
 
 func testAPurgeSparesWhatAWriterHasPlantedFromOtherFiles(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
-	large := noiseText(1, 2<<20)
+	large := noiseText(1, 5<<20) // Keys are random, so only what is over the largest leaf is sure to be cut.
 	alice.apply(client.Mkdir("/private", none))
 	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/private", Readers: []string{"alice", "carol"}, Writers: []string{"alice"}}))
 	alice.apply(alice.file("/private/small", "release 1"), alice.file("/private/large", large))
