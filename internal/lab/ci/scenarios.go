@@ -15,7 +15,8 @@ import (
 // Lines that mark a script.
 const (
 	openBugMark = "# Open bug: expected to fail."
-	loneMark    = "# Runs alone: " // and why
+	loneMark    = "# Runs alone: "        // and why
+	byNameMark  = "# Runs only by name: " // and why
 )
 
 // shownMark comes before what a test of an open bug has seen.
@@ -58,11 +59,17 @@ func (p *plan) scripts(program string) (jobs []*job, err error) {
 			return nil, err
 		}
 		lines := strings.Split(string(text), "\n")
-		isOpen := slices.Contains(lines, openBugMark)
+		has := func(mark string) bool {
+			return slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, mark) })
+		}
+		if has(byNameMark) && p.only.String() == "" {
+			continue
+		}
+		isOpen := has(openBugMark)
 		j := job{stage: "scenarios", name: strings.TrimSuffix(strings.TrimPrefix(path, scriptFolder), ".sh"), files: onDisk, ownMounts: true,
 			args:  slices.Concat(limited, []string{"bash", path, program}),
 			judge: func(code int, output string) verdict { return judgeScript(code, output, isOpen) }}
-		if slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, loneMark) }) {
+		if has(loneMark) || has(byNameMark) {
 			j.class = lone
 		}
 		jobs = append(jobs, p.known(j))
