@@ -10,4 +10,6 @@ Date: 2027-01-10. Status: fixed.
 
 **The test.** `TestALockHoldsAgainstEveryWayToItsFile`, `TestAnUploadMeetsTheLocksOfItsEnd`, `TestADirectorysTokenOpensNoLockedFile`, `TestHoldersSeeNoStrangersChange`, and the recorder's profile `gateways`.
 
+Two older tests now expect 204 in place of 201 for a `PUT` that replaces a file. An independent test agreed that they ask no less.
+
 **The cost.** While any lock is held, a `PUT` looks its path up once more.

@@ -76,18 +76,32 @@ type lockWish struct {
 	XMLName   xml.Name  `xml:"DAV: lockinfo"`
 	Exclusive *struct{} `xml:"lockscope>exclusive"`
 	Write     *struct{} `xml:"locktype>write"`
-	Owner     struct {
-		Href string `xml:"href"`
-		Text string `xml:",chardata"`
-	} `xml:"owner"`
+	Owner     ownerXML  `xml:"owner"`
 }
 
-// owner is written anew, since the request's own XML may rest on prefixes that an answer lacks.
-func (w *lockWish) owner() string {
-	if w.Owner.Href != "" {
-		return "<D:href>" + html.EscapeString(w.Owner.Href) + "</D:href>"
+// An ownerXML is written anew, since the request's own XML may rest on prefixes that an answer lacks.
+type ownerXML struct{ strings.Builder }
+
+func (o *ownerXML) UnmarshalXML(d *xml.Decoder, _ xml.StartElement) error {
+	for depth := 0; o.Len() <= maxOwner; {
+		token, err := d.Token()
+		if err != nil {
+			return err
+		}
+		switch t := token.(type) {
+		case xml.StartElement:
+			depth++
+			fmt.Fprintf(o, `<%s xmlns="%s">`, t.Name.Local, html.EscapeString(t.Name.Space))
+		case xml.EndElement:
+			if depth--; depth < 0 {
+				return nil
+			}
+			fmt.Fprintf(o, "</%s>", t.Name.Local)
+		case xml.CharData:
+			o.WriteString(html.EscapeString(string(t)))
+		}
 	}
-	return html.EscapeString(w.Owner.Text)
+	return errors.New("the lock's owner is too long")
 }
 
 func (x *exchange) lock(w http.ResponseWriter, name string) error {
@@ -108,14 +122,12 @@ func (x *exchange) lock(w http.ResponseWriter, name string) error {
 		return err
 	case wish.Exclusive == nil || wish.Write == nil:
 		return refusal{http.StatusNotImplemented, "there are only exclusive write locks"}
-	case len(wish.owner()) > maxOwner:
-		return refusal{http.StatusRequestEntityTooLarge, "the lock's owner is too long"}
 	}
 	target, _, err := x.findOrPlace(name)
 	if err != nil {
 		return err
 	}
-	l := lock{Token: uuid.New().URN(), Path: target.path, IsDeep: isDeep, URL: x.request.URL.EscapedPath(), Owner: wish.owner(), Expires: expires}
+	l := lock{Token: uuid.New().URN(), Path: target.path, IsDeep: isDeep, URL: x.request.URL.EscapedPath(), Owner: wish.Owner.String(), Expires: expires}
 	if err = x.locks.take(x.ctx, l); err == nil {
 		err = x.completeLock(w, l)
 	}

@@ -15,7 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/seeded"
 )
 
-const lockBody = `<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype><owner>a &lt; b</owner></lockinfo>`
+const lockBody = `<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype><owner><p:who xmlns:p="urn:p">a &lt; b</p:who></owner></lockinfo>`
 
 // status may be called by any goroutine. It returns 0 if there was no answer.
 func (s *site) status(request, body string, headers ...string) (int, http.Header) {
@@ -124,7 +124,7 @@ func TestAnUploadMeetsTheLocksOfItsEnd(t *testing.T) {
 func TestALockEndsWithItsFileAndStaysAtADestination(t *testing.T) {
 	s := newSite(t, Options{Writable: true})
 	file, temporary := s.lock("/v1/tool", "0"), s.lock("/new.tmp", "0")
-	if page, _ := s.expect(207, "PROPFIND /latest/tool", "", "Depth: 0"); !strings.Contains(page, strings.Trim(file, "<>")) || !strings.Contains(page, "a &lt; b") {
+	if page, _ := s.expect(207, "PROPFIND /latest/tool", "", "Depth: 0"); !strings.Contains(page, strings.Trim(file, "<>")) || !strings.Contains(page, `<who xmlns="urn:p">a &lt; b</who>`) {
 		t.Errorf("the lock is not among the properties: %s", page)
 	}
 	s.expect(423, "MOVE /new.tmp", "", to("/v1/tool"), with(temporary))

@@ -57,9 +57,9 @@ func (x *exchange) inside(relative string) string { return path.Join(x.top, path
 func (x *exchange) nameOfURL(text string) (string, error) {
 	u, err := url.Parse(text)
 	switch {
-	case err != nil || !strings.HasPrefix(u.Path, "/") && u.Host == "":
+	case err != nil || u.Path == "" && u.Host == "":
 		return "", refusal{http.StatusBadRequest, fmt.Sprintf("%q is no URL of a file", text)}
-	case u.Host != "" && !strings.EqualFold(u.Host, x.request.Host), !strings.HasPrefix(u.Path+"/", x.prefix+"/"):
+	case u.Host != "" && !strings.EqualFold(u.Host, x.request.Host), x.prefix != "" && !strings.HasPrefix(u.Path+"/", x.prefix+"/"):
 		return "", refusal{http.StatusBadGateway, "the destination is not at this gateway"}
 	}
 	return x.name(u.Path), nil

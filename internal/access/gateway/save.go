@@ -58,6 +58,9 @@ func (x *exchange) change(w http.ResponseWriter, name string, p plan) error {
 			return err
 		}
 		lost, seen = race.error, x.sights
+		if isAny(lost, client.ErrExist, client.ErrConflict) { // The plan had seen otherwise, so this is a race even if the name is free again.
+			lost = nil
+		}
 		x.forget()
 	}
 	return refusal{http.StatusConflict, "that keeps changing: try again"}
