@@ -94,8 +94,8 @@ func (l *Lock) TryLock(ctx context.Context, r Range) error {
 // Lock is TryLock that waits for other owners until ctx ends. It detects no deadlock.
 func (l *Lock) Lock(ctx context.Context, r Range) error { return l.lock.Lock(ctx, format.Range(r)) }
 
-// Unlock gives up whatever l holds of a range. Wait for saves under l first. If ctx
-// ends, it goes on in the background.
+// Unlock gives up whatever l holds of a range. An update under l that is still on its way is applied before
+// another owner gets any of that, or never. A downgrade does the same. If ctx ends, it goes on in the background.
 func (l *Lock) Unlock(ctx context.Context, r Range) error { return l.lock.Unlock(ctx, format.Range(r)) }
 
 // Test returns a lock that keeps l from having a range, or nil.
@@ -107,7 +107,7 @@ func (l *Lock) Test(ctx context.Context, r Range) (*LockHolder, error) {
 	return &LockHolder{Range(holder.Range), holder.Device}, err
 }
 
-func (l *Lock) fence() *device.Hold { return l.lock.Fence() }
+func (l *Lock) use() (*device.Hold, func()) { return l.lock.Use() }
 
 // A lockClient is a Client as package locks sees it.
 type lockClient struct{ c *Client }

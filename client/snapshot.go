@@ -129,6 +129,7 @@ func (c *Client) editUnderFences(ctx context.Context, op, subject string, edit f
 	if err != nil {
 		return err
 	}
+	defer under.done()
 	// Asking the source again before done is called could wait behind an unlock for ever.
 	return c.editAsAdmin(WithFences(ctx, nil), op, subject, func(d *draft) error {
 		d.fences = under.serials

@@ -43,8 +43,10 @@ func (pl *pipeline) pauseFor(p wire.Pause) {
 		}
 		pl.pauseEnd = nil
 		pl.wakeWaiters()
-		if len(pl.holder.takes) > 0 {
-			pl.holder.renewSoon()
+		for _, hd := range pl.holders() {
+			if len(hd.takes) > 0 {
+				hd.renewSoon()
+			}
 		}
 	})
 	pl.pauseEnd = end

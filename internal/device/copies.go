@@ -39,8 +39,9 @@ func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, late
 	pl.leaser.counterLostAt = time.Now()
 	// The node now ends the session. On a slow link, hasty dials would use up the other copy's pause.
 	pl.session.watch.BePatient(time.Now())
-	if latest.Incarnation == pl.holder.incarnation && pl.holder.incarnation != 0 {
+	if latest.Incarnation != 0 && (latest.Incarnation == pl.holder.incarnation || latest.Incarnation == pl.spareHolder.incarnation) {
 		pl.holder.leaveHoldsToClone()
+		pl.spareHolder.leaveHoldsToClone()
 	}
 	// The cache cannot follow an update whose outcome is unknown, nor any that a clone has made.
 	pl.leaser.endLeases()

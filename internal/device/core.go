@@ -66,6 +66,8 @@ type core struct {
 	history  history
 	evidence evidence
 	job      job
+
+	spareHolder holder // see NewSpareLock
 }
 
 func newDevice(config Config) *Device {
@@ -79,6 +81,7 @@ func newDevice(config Config) *Device {
 	c.sealer = sealer{core: c, sealAfter: drawSealAfter()}
 	c.releaser = releaser{core: c, smallTeam: format.SmallTeam}
 	c.holder = holder{core: c, wakeRenewer: make(chan struct{}, 1)}
+	c.spareHolder = holder{core: c, wakeRenewer: make(chan struct{}, 1)}
 	c.leaser = leaser{core: c}
 	c.spots = spotChecker{core: c}
 	c.history = history{core: c}
@@ -140,8 +143,10 @@ func (d *core) halt(err error) {
 	}
 	d.fatal = err
 	d.working.Store(false)
-	for _, h := range d.holder.holds {
-		d.holder.lose(h)
+	for _, hd := range d.holders() {
+		for _, h := range hd.holds {
+			hd.lose(h)
+		}
 	}
 	d.failAll(err)
 	d.session.hangUp()

@@ -326,7 +326,7 @@ func (d *Device) Close(ctx context.Context) error {
 	d.mu.Lock()
 	var err error
 	if d.fatal == nil {
-		err = d.holder.releaseAll(ctx)
+		err = cmp.Or(d.holder.releaseAll(ctx), d.spareHolder.releaseAll(ctx))
 		if err == nil && d.gate.settings().SealsFor(audienceOf(ctx)) {
 			err = d.sealer.sealAll(ctx)
 		}

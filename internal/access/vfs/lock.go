@@ -196,17 +196,20 @@ func (f *FS) GetLk(in *LockRequest) (found *Lock, status syscall.Errno) {
 		if found != nil {
 			return nil
 		}
-		var shared *client.Lock
+		var holder *client.LockHolder
+		var err error
 		if hasEntry {
 			l := f.locks.useLock(n, in)
 			defer f.locks.doneWith(l)
-			shared = l.shared
-		} else if rival, err := f.reader.findRival(ctx, n); rival != nil { // A lock would be on that.
-			shared = f.client.NewLock(f.table.pathOf(n), rival.ID, key.kind)
+			_, err = f.locker.askShared(ctx, l, r, func(ctx context.Context, r client.Range) (err error) {
+				holder, err = l.shared.Test(ctx, r)
+				return err
+			})
+		} else if rival, findErr := f.reader.findRival(ctx, n); rival != nil { // A lock would be on that.
+			holder, err = f.client.NewLock(f.table.pathOf(n), rival.ID, key.kind).Test(ctx, r)
 		} else {
-			return err
+			return findErr
 		}
-		holder, err := shared.Test(ctx, r)
 		if holder != nil {
 			found = &Lock{Range: holder.Range} // Its process is on another machine.
 		}
@@ -629,7 +632,7 @@ func (lc *locker) take(ctx context.Context, l *fileLock, r client.Range, handle 
 	for err == nil && !lc.locks.isBlocked(n, l, r) {
 		var local bool
 		lc.mu.Unlock()
-		local, err = lc.takeShared(ctx, l, r, ask)
+		local, err = lc.askShared(ctx, l, r, ask)
 		if err == nil {
 			granted = true
 			err = lc.noteOutdated(ctx, n)
@@ -694,8 +697,8 @@ func (lc *locker) noteOutdated(ctx context.Context, n *node) error {
 	})
 }
 
-// takeShared asks the servers for r, unless the file has been removed.
-func (lc *locker) takeShared(ctx context.Context, l *fileLock, r client.Range, ask func(context.Context, client.Range) error) (local bool, err error) {
+// askShared asks the servers about r wherever l's file is by now, unless the file has been removed.
+func (lc *locker) askShared(ctx context.Context, l *fileLock, r client.Range, ask func(context.Context, client.Range) error) (local bool, err error) {
 	for {
 		lc.mu.Lock()
 		n := l.node

@@ -77,10 +77,13 @@ type Covers struct {
 	count int
 }
 
-// newHold returns one for a lock, which holds nothing yet.
-func (k *Covers) newHold(l *Lock, path format.Path) *lockHold {
+// newHold returns one for a lock, which holds nothing yet, or nil if the device makes none.
+func (k *Covers) newHold(l *Lock, path format.Path, newLock func(format.HoldKind, format.Path, format.Stamp, func()) *device.Hold) *lockHold {
 	h := &lockHold{file: lockedFile{l.id, l.kind}, owner: l}
-	h.Hold = l.client.Device().NewLock(l.kind, path, l.id, func() { k.lose(h) })
+	h.Hold = newLock(l.kind, path, l.id, func() { k.lose(h) })
+	if h.Hold == nil {
+		return nil
+	}
 	h.OnWanted(func() { k.end(h, true) })
 	return h
 }
@@ -261,14 +264,14 @@ func (l *Lock) setUnderCover(ctx context.Context, old, want []format.Range) (don
 	if !fitsCover(want...) {
 		return false, nil
 	}
-	if l.mayCover && l.holding() == nil {
+	if l.mayCover && len(old) == 0 {
 		l.setCover(l.covers.adopt(l))
 	}
 	h := l.cover()
 	if h == nil {
 		return false, nil
 	}
-	if !slices.Equal(common(old, want), want) && len(old) > 0 {
+	if len(old) > 0 && len(want) > 0 {
 		if err := l.Confirm(ctx); err != nil {
 			return true, err
 		}
@@ -280,7 +283,6 @@ func (l *Lock) setUnderCover(ctx context.Context, old, want []format.Range) (don
 		}
 		return true, nil
 	}
-	l.record(nil, nil)
 	l.setCover(nil)
 	if l.covers.use(h, true) {
 		return true, nil

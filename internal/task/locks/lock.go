@@ -1,4 +1,5 @@
 // Package locks keeps track of the ranges that each owner holds, and waits for other owners. Package client describes the exported methods.
+// No part of a lock is given up while an update under it may still apply.
 // The device says for how long a hold can be relied on, and the verified state whether an update was still under it.
 package locks
 
@@ -27,6 +28,7 @@ type Client interface {
 // A Device is the part of device.Device that they need.
 type Device interface {
 	NewLock(kind format.HoldKind, path format.Path, file format.Stamp, onLost func()) *device.Hold
+	NewSpareLock(kind format.HoldKind, path format.Path, file format.Stamp, onLost func()) *device.Hold
 	TermElapsed(size uint64) bool
 	NoAnswerError(ctx context.Context) error
 }
@@ -46,7 +48,8 @@ type Lock struct {
 	covering *lockHold // the same, while the state has a cover in place of its ranges
 	ranges   []format.Range
 	isLost   bool
-	last     chan struct{} // closed when the last change to be asked for has ended
+	uses     *sync.WaitGroup // the updates that are being submitted under what it holds now, or nil
+	last     chan struct{}   // closed when the last change to be asked for has ended
 }
 
 // A Holder describes a lock that is in the way.
@@ -69,12 +72,12 @@ func (l *Lock) SetPath(path string) {
 func (l *Lock) Lost() <-chan struct{} { return l.lost }
 
 func (l *Lock) Held() bool {
-	h := l.Fence()
+	h := l.deviceHold()
 	return h != nil && h.Remaining() > 0
 }
 
 func (l *Lock) Confirm(ctx context.Context) error {
-	if h := l.Fence(); h != nil && h.Remaining() == 0 {
+	if h := l.deviceHold(); h != nil && h.Remaining() == 0 {
 		if err := h.AwaitValid(ctx); err != nil {
 			return l.fail(err)
 		}
@@ -87,8 +90,40 @@ func (l *Lock) Confirm(ctx context.Context) error {
 	}
 }
 
-// Fence returns what an update must rest on to be under l, or nil.
-func (l *Lock) Fence() *device.Hold {
+// Use returns what an update must rest on to be under l, or nil. Call done once the device has that update, or never will.
+func (l *Lock) Use() (fence *device.Hold, done func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hold == nil {
+		return nil, func() {}
+	}
+	if l.uses == nil {
+		l.uses = new(sync.WaitGroup)
+	}
+	l.uses.Add(1)
+	return l.hold.Hold, l.uses.Done
+}
+
+// keepOnly has l rely on no more than some of its ranges, and returns once no update that was made under more can still apply.
+// A fence names the hold, and not its ranges or its owner. So while the hold lasts, nothing else keeps such an update out.
+func (l *Lock) keepOnly(h *lockHold, kept []format.Range) error {
+	if len(kept) == 0 {
+		l.record(nil, nil)
+	} else {
+		l.record(h, kept)
+	}
+	l.mu.Lock()
+	uses := l.uses
+	l.uses = nil
+	l.mu.Unlock()
+	if uses == nil {
+		return nil
+	}
+	uses.Wait()
+	return h.AwaitUpdates()
+}
+
+func (l *Lock) deviceHold() *device.Hold {
 	if h := l.holding(); h != nil {
 		return h.Hold
 	}
@@ -203,7 +238,9 @@ func (l *Lock) Test(ctx context.Context, r format.Range) (*Holder, error) {
 	}
 	holder, isCover, err := l.findHolder(ctx, r)
 	if isCover {
-		_ = l.askForCover(ctx) // One that stays counts as held.
+		if err := l.askForCover(ctx); err != nil && !errors.Is(err, fault.ErrLocked) { // One that stays counts as held.
+			return nil, err
+		}
 		holder, _, err = l.findHolder(ctx, r)
 	}
 	return holder, err
@@ -216,7 +253,7 @@ func (l *Lock) findHolder(ctx context.Context, r format.Range) (holder *Holder, 
 	if err != nil {
 		return nil, false, l.fail(err)
 	}
-	own := l.Fence()
+	own := l.deviceHold()
 	for _, other := range reading.Found[0].Locks {
 		held, conflicts := other.Conflict(r)
 		if conflicts && !own.HasID(other.HoldID) && !d.TermElapsed(other.Renewed) {
@@ -291,22 +328,34 @@ func (l *Lock) set(ctx context.Context, want []format.Range) (changed bool, err 
 	case len(want) > format.MaxRanges:
 		return false, fault.ErrTooManyLocks
 	}
+	if len(want) == 0 && l.cover() == nil { // With its hold gone, the state refuses all updates under it.
+		l.record(nil, nil)
+		return true, h.Unlock()
+	}
+	if kept := common(old, want); !slices.Equal(kept, old) {
+		if err := l.keepOnly(h, kept); err != nil {
+			return true, err
+		}
+	}
 	if done, err := l.setUnderCover(ctx, old, want); done {
 		return !slices.Equal(l.Ranges(), old), err
 	}
-	switch {
-	case len(want) == 0:
-		l.record(nil, nil)
-		return true, h.Unlock()
-	case h != nil:
-		l.record(h, common(old, want)) // what is given up is not relied on from here on
+	if h != nil {
 		return l.take(ctx, h, old, want)
 	}
 	tags, err := l.client.Tags(ctx, l.where())
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return false, err
 	}
-	return l.take(ctx, l.covers.newHold(l, tags), nil, want)
+	d := l.client.Device()
+	changed, err = l.take(ctx, l.covers.newHold(l, tags, d.NewLock), nil, want)
+	// No program can lock beyond a file's bytes. Mounts do, to keep saves in order, and that must not fail for their programs' locks.
+	if errors.Is(err, fault.ErrTooManyLocks) && want[0].Start >= coveredBytes.End {
+		if spare := l.covers.newHold(l, tags, d.NewSpareLock); spare != nil {
+			return l.take(ctx, spare, nil, want)
+		}
+	}
+	return changed, err
 }
 
 func (l *Lock) take(ctx context.Context, h *lockHold, old, want []format.Range) (changed bool, err error) {
