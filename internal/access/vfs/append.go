@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/conflict"
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
 	"forkguard.dev/forkguard/internal/access/vfs/source"
 )
@@ -119,6 +120,11 @@ func (rd *reader) newest(ctx context.Context, n *node) (info client.Info, err er
 // catchUp makes n show the newest version of its file, with any draft on top.
 // The caller holds n's lock, and calls dropStalePages once it has let go.
 func (vs *versions) catchUp(ctx context.Context, n *node) error {
+	return vs.meetNewest(ctx, n, conflict.Show)
+}
+
+// meetNewest is catchUp that, for a save, may leave the draft as it is to replace that version.
+func (vs *versions) meetNewest(ctx context.Context, n *node, p conflict.Purpose) error {
 	vs.mu.Lock()
 	began := vs.table.serial
 	vs.mu.Unlock()
@@ -130,11 +136,11 @@ func (vs *versions) catchUp(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
-	return vs.moveOnto(ctx, n, newest, began)
+	return vs.moveOnto(ctx, n, p, newest, began)
 }
 
-// moveOnto is catchUp with the version that a read has found which began at a serial.
-func (vs *versions) moveOnto(ctx context.Context, n *node, newest client.Info, began uint64) (err error) {
+// moveOnto is meetNewest with the version that a read has found which began at a serial.
+func (vs *versions) moveOnto(ctx context.Context, n *node, p conflict.Purpose, newest client.Info, began uint64) error {
 	if meta.UnixMode(&newest)&syscall.S_IFMT != syscall.S_IFREG {
 		return syscall.EEXIST // Another machine gave the new file's name to something else.
 	}
@@ -145,27 +151,17 @@ func (vs *versions) moveOnto(ctx context.Context, n *node, newest client.Info, b
 	}
 	file, _ := vs.client.OpenCached(newest)
 	var rebased *draft
-	var yielded *yieldedCut
 	if n.draft != nil {
 		vs.pages.endPreview(n)
 		defer vs.pages.showDraftSize(n)
-		m := vs.mergeOf(n, file)
-		rebased, err = m.rebase(ctx)
-		yielded = m.yielded
-	}
-	overtaken := err == errOvertakenDraft
-	if overtaken {
-		vs.Logger.Error("unsaved writes were dropped", "path", vs.table.pathOf(n), "error", err)
-		vs.keepCopy(n, err)
-	} else if err != nil {
-		return err
+		var replaces bool
+		var err error
+		if rebased, replaces, err = vs.resolve(ctx, n, p, file); replaces || err != nil {
+			return err
+		}
 	}
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	n.yielded = cmp.Or(yielded, n.yielded)
-	if overtaken {
-		n.dropFenced()
-	}
 	oldSize := n.info.Size
 	keepsItsPlaces := n.draft == nil || n.draft.positioned && !n.draft.mayBeAppends()
 	mayBeMapped := keepsItsPlaces && n.writers > 0 && n.hasPages
@@ -298,7 +294,7 @@ func (sv *saver) follows(ctx context.Context, n *node, asked bool) (moved bool) 
 		return sv.followRival(ctx, n)
 	}
 	newer := sv.reader.newerVersion(ctx, n, old)
-	if newer == nil || !isLog && !sv.reader.historyOf(n).extends(ctx, newer, old) {
+	if newer == nil || !isLog && !sv.reader.historyOf(n).provesGrowth(ctx, newer, old) {
 		return false
 	}
 	_ = n.with(ctx, func() error {

@@ -57,6 +57,9 @@ func (rd *reader) newestOrShown(ctx context.Context, n *node) (client.Info, erro
 // newCut describes a truncation of n that comes with a request for attributes. The caller holds n's lock.
 func (vs *versions) newCut(ctx context.Context, n *node, size uint64) (c cut, err error) {
 	c = cut{size: int64(size), stands: vs.locks.isLockedInPart(n, 0) || authorOf(ctx).handle == 0}
+	if err := vs.reader.awaitAppends(ctx, n); err != nil {
+		return c, err
+	}
 	c.of, err = vs.reader.newestOrShown(ctx, n)
 	// An earlier truncation that has been overtaken must not take this one with it.
 	if d := n.draft; err == nil && d != nil && c.size > d.cut.size && d.isCutOvertaken(&c.of) {

@@ -390,17 +390,15 @@ func (d *draft) discard() {
 	}
 }
 
-// countSave returns the attribute's value once the draft has been saved onto a version, and whether it
-// counts. A rewrite is left to findFencedWrite, unless the file itself was locked, or a lock's own process has written it.
-func (d *draft) countSave(onto *client.Info, underLock bool) (value []byte, counted bool) {
-	counts := meta.SaveCountsOf(onto).WithAppend(d.appendedBytes)
+// countsOnto returns a version's counts once the draft has been saved onto it. A rewrite is left
+// to findFencedWrite, unless the file itself was locked, or a lock's own process has written it.
+func (d *draft) countsOnto(onto *client.Info, underLock bool) meta.SaveCounts {
+	counts := meta.SaveCountsOf(onto)
+	counts.Appends += uint64(max(d.appendedBytes, 0))
 	if d.positioned && (d.locked || len(d.holders) > 0 || underLock && !d.isRewrite()) {
 		counts.Edits++
 	}
-	if counts == meta.SaveCountsOf(onto) {
-		return onto.Xattrs[meta.SavesXattr], false
-	}
-	return counts.Encode(), true
+	return counts
 }
 
 // isRewrite reports whether the draft has nothing of an earlier version.

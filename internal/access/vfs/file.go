@@ -48,6 +48,11 @@ func (f *FS) Open(in *OpenRequest, out *Opened) syscall.Errno {
 	}
 	return serve(forOpen, &in.Request, func(ctx context.Context, n *node) error {
 		want := wanted(in.Flags)
+		done, err := f.editor.fixOffsets(ctx, n, in.Flags)
+		defer done()
+		if err != nil {
+			return err
+		}
 		f.mu.Lock()
 		began := f.table.serial
 		f.mu.Unlock()

@@ -233,7 +233,7 @@ func (ed *editor) overtakeDescriptors(ctx context.Context, n *node, old client.I
 		return nil
 	}
 	file, _ := ed.client.OpenCached(*newest)
-	grows := ed.reader.historyOf(n).extends(ctx, file, old)
+	grows := ed.reader.historyOf(n).provesGrowth(ctx, file, old)
 	if !grows {
 		ed.table.awaitRelease(ctx, n, 1)
 	}

@@ -12,7 +12,7 @@
 // A file's contents keep three invariants:
 //
 //   - Bytes that no program here wrote never replace another machine's append or locked write,
-//     and a change of size alone carries no bytes at all (merge.go).
+//     and a change of size alone carries no bytes at all (package conflict).
 //   - Every loss marks the handles that wrote (writers.go). Until they have heard of it, nothing
 //     saves the rest of their writes, and the file gets no new name (publish.go).
 //   - A read returns only bytes that the file has or had at that offset (unsettled.go, shrink.go).
@@ -39,6 +39,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/vfs/holders"
 	"forkguard.dev/forkguard/internal/access/vfs/source"
+	"forkguard.dev/forkguard/internal/access/vfs/turns"
 	"forkguard.dev/forkguard/internal/access/writeback"
 )
 
@@ -156,7 +157,7 @@ func newFS(life context.Context, c *client.Client, k Kernel, o Options) *FS {
 		group: &group{client: c, life: lt.fenced(life), flying: make(chan struct{}, maxFlying)},
 	}
 	vs := &versions{s, nt, lt, rd, pc, up}
-	sv := &saver{s, nt, lt, rd, pc, up, vs, longestTurn}
+	sv := &saver{s, nt, lt, rd, pc, up, vs, turns.Longest}
 	return &FS{
 		shared: s, table: nt, locks: lt, reader: rd, pages: pc, updater: up, versions: vs, saver: sv,
 		locker: &locker{s, nt, lt, rd, pc, vs, sv},

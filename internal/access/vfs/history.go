@@ -72,17 +72,31 @@ func (h history) findFencedWrite(ctx context.Context, d *draft, newest *client.I
 func (h history) wasOnlyAppendedTo(ctx context.Context, old *client.Info, newer *client.File) (bool, error) {
 	then, now := meta.SaveCountsOf(old), meta.SaveCountsOf(new(newer.Info()))
 	growth := newer.Info().Size - old.Size
-	if now.Edits != then.Edits || growth <= 0 || now.Appends-then.Appends != uint32(growth) {
+	if now.Edits != then.Edits || growth <= 0 || now.Appends-then.Appends != uint64(growth) {
+		return false, nil
+	}
+	return newer.HasPrefix(ctx, h.client.OpenInfo(*old))
+}
+
+// isStoredAnew reports whether newer is old under another key or in other blocks, as after a purge or the replay of a deferred save.
+func (h history) isStoredAnew(ctx context.Context, old *client.Info, newer *client.File) (bool, error) {
+	now := newer.Info()
+	if now.Size != old.Size || !now.ModTime.Equal(old.ModTime) || !meta.IsSameEntry(&now, old) {
 		return false, nil
 	}
 	return newer.HasPrefix(ctx, h.client.OpenInfo(*old))
 }
 
 // extends reports whether newer is old with more at its end.
-func (h history) extends(ctx context.Context, newer *client.File, old client.Info) bool {
+func (h history) extends(ctx context.Context, newer *client.File, old client.Info) (bool, error) {
 	if newer.Info().Size <= old.Size {
-		return false
+		return false, nil
 	}
-	appended, _ := newer.HasPrefix(ctx, h.client.OpenInfo(old))
-	return appended
+	return newer.HasPrefix(ctx, h.client.OpenInfo(old))
+}
+
+// provesGrowth is extends for a caller that otherwise leaves an open file as it is, which is always safe.
+func (h history) provesGrowth(ctx context.Context, newer *client.File, old client.Info) bool {
+	grown, err := h.extends(ctx, newer, old)
+	return grown && err == nil
 }

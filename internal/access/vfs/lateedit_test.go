@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/turns"
 )
 
 // The write was called under the lock, but its request comes after the release.
@@ -38,5 +39,5 @@ func TestAWriteThatWasOnItsWayWhenALostLockEndedIsLate(t *testing.T) {
 func TestAWaiterForAFileLeavesItsEndFreeToLock(t *testing.T) {
 	b := newLockBench(t)
 	b.check(b.bob.TryLock(t.Context(), mirrorOf(allBytes, false)))
-	b.check(b.fs.saver.newEndLock(b.file).TryLock(t.Context(), endRange))
+	b.check(b.fs.saver.newEndLock(b.file).TryLock(t.Context(), turns.End))
 }

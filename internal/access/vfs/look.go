@@ -62,7 +62,7 @@ func (vs *versions) showNewer(ctx context.Context, n *node, newer *client.Info) 
 	isAppenders := !slices.ContainsFunc(d.handles, func(id uint64) bool { return !vs.table.handles[id].appends })
 	vs.mu.Unlock()
 	keepsItsPlaces := !d.truncated && !d.mayBeAppends() && !d.overwritesAppends(newer)
-	if (keepsItsPlaces || d.isBare() && isAppenders && d.kept == d.base.Info().Size) && vs.reader.historyOf(n).extends(ctx, vs.client.OpenInfo(*newer), d.base.Info()) {
+	if (keepsItsPlaces || d.isBare() && isAppenders && d.kept == d.base.Info().Size) && vs.reader.historyOf(n).provesGrowth(ctx, vs.client.OpenInfo(*newer), d.base.Info()) {
 		return vs.catchUp(ctx, n)
 	}
 	return nil

@@ -3,12 +3,15 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/conflict"
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
 	"forkguard.dev/forkguard/internal/sys/proc"
 )
@@ -41,19 +44,16 @@ func (vs *versions) showToOpen(ctx context.Context, n *node, m *merge, began uin
 		go vs.pages.dropStalePages(n)
 		return nil
 	}
-	if replaces, err := m.draftReplacesIt(ctx); replaces || err != nil {
+	action, err := m.decide(ctx, conflict.Open)
+	if err != nil || action == conflict.Replace {
 		return err
 	}
-	fits, err := m.draftFitsOntoIt(ctx)
-	if err != nil {
-		return err
-	}
-	if !fits || vs.disturbsReaders(ctx, n, m) {
+	if action == conflict.Fail || vs.disturbsReaders(ctx, n, m) {
 		vs.Logger.Warn("a file cannot be opened until the program that is writing it has called close or fsync, as another machine has saved it meanwhile",
 			"path", vs.table.pathOf(n))
 		return syscall.ESTALE
 	}
-	return vs.moveOnto(ctx, n, m.newer, began)
+	return vs.moveOnto(ctx, n, conflict.Show, m.newer, began)
 }
 
 // disturbsReaders reports whether a descriptor that has no part in the draft would go on reading in another version.
@@ -67,25 +67,26 @@ func (vs *versions) disturbsReaders(ctx context.Context, n *node, m *merge) bool
 	}
 	movesAnyway := d.locked || len(d.holders)+len(d.employers) > 0 || n.missed != 0
 	vs.mu.Unlock()
-	return hasReader && !movesAnyway && !m.extends(ctx, m.file, d.base.Info())
+	return hasReader && !movesAnyway && !m.provesGrowth(ctx, m.file, d.base.Info())
 }
 
 // showToStat corrects attributes that describe the draft alone. The kernel hands them to its caller, but
 // does not keep them: it ignores an answer if it was told to drop the attributes while it waited for that.
 // A writer whose bytes are yet to move is not told, since it would cut or map its descriptor by that size.
 func (vs *versions) showToStat(ctx context.Context, n *node, m *merge, asker proc.Thread, out *Attr) error {
-	if m.movesDraft() && n.draft.wasWrittenBy(asker.Process()) {
+	if m.facts().Moves() && n.draft.wasWrittenBy(asker.Process()) {
 		return nil
 	}
-	if replaces, err := m.draftReplacesIt(ctx); replaces || err != nil {
-		return err
+	action, err := conflict.Fail, error(nil)
+	if !n.draft.lostItsLock() {
+		action, err = m.decide(ctx, conflict.Stat)
 	}
-	size, err := m.mergedSize(ctx)
-	if err != nil {
+	canNeverBeSaved := errors.Is(err, client.ErrPurged) || errors.Is(err, client.ErrExpired)
+	if err != nil && !canNeverBeSaved || action == conflict.Replace {
 		return err
 	}
 	_ = vs.conn.DropAttributes(n.id) // It fails if the kernel has no such inode.
-	out.Size = uint64(size)
+	out.Size = uint64(m.sizeAfter(action))
 	out.Blocks = max(out.Blocks, (out.Size+511)/512)
 	out.ModTime, out.ChangeTime = later(out.ModTime, m.newer.ModTime), later(out.ChangeTime, m.newer.ChangeTime)
 	return nil
@@ -129,39 +130,8 @@ func (vs *versions) showUnderDraft(ctx context.Context, n *node, found *client.I
 // reconsider prepares n's draft for another attempt, after its file was found to have a newer
 // version. It fails if the draft had to be dropped. The caller holds n's lock.
 func (vs *versions) reconsider(ctx context.Context, n *node) error {
-	if d := n.draft; d != nil && !n.isNew && !d.merges() && !d.mayBeAppends() && !d.isBare() {
-		newest, err := vs.reader.newest(ctx, n)
-		if meta.IsMissing(err) {
-			return nil // It is gone, and nothing is saved.
-		}
-		if err != nil {
-			return err
-		}
-		m := vs.mergeOf(n, vs.client.OpenInfo(newest))
-		if err := m.findFencedWrite(ctx, d, &newest); err != nil {
-			return err
-		}
-		undoesHolder, err := m.undoesNextHolder(ctx)
-		if err != nil {
-			return err
-		}
-		undoesTurn, err := m.undoesEarlierTurn(ctx)
-		if err != nil {
-			return err
-		}
-		if d.mayReplace(&newest) && !undoesHolder && !undoesTurn {
-			vs.mu.Lock()
-			defer vs.mu.Unlock()
-			d.replaces = &newest
-			n.redate()
-			return nil
-		}
-		if err := vs.dropIfMisfit(ctx, n, m); err != nil {
-			return err
-		}
-	}
 	d := n.draft
-	if err := vs.catchUp(ctx, n); err != nil {
+	if err := vs.meetNewest(ctx, n, conflict.Save); err != nil {
 		return err
 	}
 	if d != nil && d.doomed {
@@ -170,18 +140,32 @@ func (vs *versions) reconsider(ctx context.Context, n *node) error {
 	return nil
 }
 
-// dropIfMisfit drops an edit that may neither replace a newer version nor be laid over it. The caller holds n's lock.
-func (vs *versions) dropIfMisfit(ctx context.Context, n *node, m *merge) error {
-	if n.draft.isRewrite() || m.isBehind {
-		return nil
+// resolve decides between n's draft and a newer version. Unless the draft is to replace that, it returns
+// what is left to save on top of it, which is nil if the draft had to be dropped. The caller holds n's lock.
+func (vs *versions) resolve(ctx context.Context, n *node, p conflict.Purpose, newer *client.File) (rebased *draft, replaces bool, err error) {
+	m := vs.mergeOf(n, newer)
+	action, err := m.decide(ctx, p)
+	switch {
+	case err != nil, action == conflict.Replace:
+	case action == conflict.Fail:
+		vs.Logger.Error("unsaved writes were dropped", "path", m.path, "error", errOvertakenDraft)
+		vs.keepCopy(n, errOvertakenDraft)
+	default:
+		rebased, err = m.rebase(ctx, action)
 	}
-	if fits, err := m.isSameText(ctx); fits || err != nil {
-		return err
+	if err != nil {
+		return nil, false, err
 	}
-	vs.keepCopy(n, errOvertakenDraft)
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	vs.Logger.Error("unsaved writes were dropped", "path", n.path(), "error", errOvertakenDraft)
-	n.dropFenced()
-	return errDropped
+	switch action {
+	case conflict.Replace:
+		n.draft.replaces = &m.newer
+		n.redate()
+	case conflict.Fail:
+		n.dropFenced()
+	case conflict.Yield:
+		n.yielded = cmp.Or(m.yielded(), n.yielded)
+	}
+	return rebased, action == conflict.Replace, nil
 }

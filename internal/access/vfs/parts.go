@@ -9,31 +9,19 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/turns"
 )
 
 // The kernel sends some appends in parts, and marks no last one. Another machine's append could follow any save. But the kernel
 // holds the inode's lock for a whole call, so a save that nobody waits for first takes that. Any other save may split a call. It first locks
-// the file's end, and marks its version. Nobody appends to a marked version until that lock has been seen free.
-// See journal/bugs/anothers-append-lands-inside-one-writev.md.
-
-// endRange stands for a file's end. No program can lock it.
-var endRange = client.Range{Start: turnRange.End, End: turnRange.End + 1, Exclusive: true}
-
-// errEndIsLocked says that a draft was not saved because another call's append may go on.
-var errEndIsLocked = errors.New("another append to the file has not ended")
+// the file's end: see package turns.
 
 const (
-	// splitMark follows the counts in savesXattr.
-	splitMark = 1
 	// callProbe is how long a save waits to learn that it splits no call.
 	callProbe = 20 * time.Millisecond
 	// callPause is how long the end stays locked for a program's next call.
 	callPause = 2 * time.Millisecond
 )
-
-func mayEndMidCall(info *client.Info) bool {
-	return len(info.Xattrs[meta.SavesXattr]) == meta.SaveCountsSize+1
-}
 
 // A callState says whether the call that made a node's last append may send more.
 type callState int
@@ -136,44 +124,48 @@ func (sv *saver) newEndLock(n *node) *client.Lock {
 	return sv.client.NewLock(n.path(), n.info.ID, client.RangeLock)
 }
 
-// checkEndIsFree fails if another save has locked the end of n's file. A wider lock, which a program can take without a mount, holds up nobody.
+// checkEndIsFree fails unless no other save has locked the end of n's file.
 func (sv *saver) checkEndIsFree(ctx context.Context, n *node) error {
-	lock := sv.newEndLock(n)
-	if lock == nil {
-		return nil
-	}
-	if holder, _ := lock.Test(ctx, endRange); holder != nil && holder.Range == endRange { // If a failure lasts, the save reports it.
-		return errEndIsLocked
+	if lock := sv.newEndLock(n); lock != nil {
+		return turns.CheckEnd(ctx, lock)
 	}
 	return nil
 }
 
-// lockEnd comes before a save that splits a call. If the lock is refused but for another such save, this one goes on without. The caller holds n's lock.
+// lockEnd comes before a save that splits a call. That goes on without the lock only if a wider one is in the way,
+// which a program can take without a mount, or if the file is gone. The caller holds n's lock.
 func (sv *saver) lockEnd(ctx context.Context, n *node) error {
 	lock := sv.newEndLock(n)
 	if lock == nil {
 		return nil
 	}
-	switch err := lock.TryLock(ctx, endRange); {
+	switch err := lock.TryLock(ctx, turns.End); {
 	case err == nil:
 		n.endLock = lock
 		go sv.unlockEndAfterCall(n, lock)
+		return nil
+	case errors.Is(err, client.ErrLockLost): // It has only just been granted, and is asked for again.
+		return errBehind
 	case errors.Is(err, client.ErrLocked):
-		if holder, err := lock.Test(ctx, endRange); err == nil && (holder == nil || holder.Range == endRange) {
-			return errEndIsLocked
+		holder, err := lock.Test(ctx, turns.End)
+		if err == nil && (holder == nil || holder.Range == turns.End) {
+			return turns.ErrEndIsLocked
 		}
+		return err
 	case meta.IsElsewhere(err):
 		if at := sv.table.pathOf(n); sv.reader.relocate(ctx, n, at) == nil && sv.table.pathOf(n) != at {
 			return errBehind
 		}
+		return nil
+	default:
+		return err
 	}
-	return nil
 }
 
 // unlockEnd gives up that lock, if n has it. The caller holds n's lock.
 func (sv *saver) unlockEnd(n *node) {
 	if n.endLock != nil {
-		_ = n.endLock.Unlock(sv.life, endRange) // It fails only if the lock is lost, or the device has stopped.
+		_ = n.endLock.Unlock(sv.life, turns.End) // It fails only if the lock is lost, or the device has stopped.
 		n.endLock = nil
 	}
 }
@@ -188,11 +180,11 @@ func (sv *saver) unlockEndAfterCall(n *node, lock *client.Lock) {
 		return held
 	}
 	for began, isBusy := time.Now(), true; isBusy; {
-		if !isHeld() || pause(sv.life, callPause) != nil {
+		if !isHeld() || turns.Pause(sv.life, callPause) != nil {
 			return
 		}
 		sv.mu.Lock()
-		isBusy = n.draft != nil && time.Since(began) < turnInterval
+		isBusy = n.draft != nil && time.Since(began) < turns.Interval
 		sv.mu.Unlock()
 	}
 	if sv.isMidCall(n) && sv.conn.SyncSize(n.id) != nil {

@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/turns"
 )
 
 // The saver decides when a draft is saved, and saves it.
@@ -26,7 +27,7 @@ type saver struct {
 	updater  *updater
 	versions *versions
 
-	longestTurn time.Duration // the constant of that name, but in tests
+	longestTurn time.Duration // turns.Longest, but in tests
 }
 
 // applyAll is ApplyPatiently that sends an update again if the servers ordered it as not
@@ -116,20 +117,20 @@ func (sv *saver) save(ctx context.Context, n *node) error {
 
 // saveOnNewest tries until no other machine has saved n's file in between.
 func (sv *saver) saveOnNewest(ctx context.Context, n *node) error {
-	races := contest{fs: sv, node: n}
-	defer races.end(ctx)
-	for ; ; races.lost++ {
+	races := contest{turns.Contest{Limit: sv.longestTurn}, sv, n}
+	defer races.Finish(ctx)
+	for ; ; races.Lost++ {
 		err := races.prepare(ctx)
-		if err == nil && races.lost > 0 {
+		if err == nil && races.Lost > 0 {
 			err = sv.versions.reconsider(ctx, n)
 		}
 		if err == nil {
 			err = sv.saveAfterSiblings(ctx, n)
 		}
-		if err == errEndIsLocked {
-			err = cmp.Or(races.awaitEnd(ctx), errBehind)
+		if err == turns.ErrEndIsLocked {
+			err = cmp.Or(races.unlessOverdue(races.AwaitEnd(ctx)), errBehind)
 		}
-		mayHaveNewerBase := races.lost == 0 && mayLackBase(err) && !n.isNew && n.draft != nil && n.draft.merges()
+		mayHaveNewerBase := races.Lost == 0 && mayLackBase(err) && !n.isNew && n.draft != nil && n.draft.merges()
 		if err != errBehind && !mayHaveNewerBase {
 			return err
 		}
@@ -228,16 +229,13 @@ func (sv *saver) saveContent(ctx context.Context, n *node, content *client.Conte
 		return errBehind
 	}
 	appends := n.draft.appendedBytes > 0 || n.draft.mayBeAppends()
-	if appends && n.endLock == nil && mayEndMidCall(&onto) {
+	if appends && n.endLock == nil && meta.MayEndMidCall(&onto) {
 		if err := sv.checkEndIsFree(ctx, n); err != nil {
 			return err
 		}
 	}
-	if counts, counted := n.draft.countSave(&onto, underLock); counted {
-		if n.splitsCall {
-			counts = append(counts, splitMark)
-		}
-		edits[meta.SavesXattr] = counts
+	if counts := n.draft.countsOnto(&onto, underLock); counts != meta.SaveCountsOf(&onto) {
+		maps.Copy(edits, counts.Encode(n.splitsCall))
 	}
 	xattrs := onto.Xattrs
 	if len(edits) > 0 {

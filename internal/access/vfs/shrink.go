@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"forkguard.dev/forkguard/internal/access/vfs/turns"
 )
 
 // The kernel pads a file with zeros up to the size that it has, and no notice lowers that. So when a node
@@ -191,7 +193,7 @@ func (pc *pageCache) checkPadding(ctx context.Context, n *node, r read, end int6
 			return syscall.EIO
 		}
 		if err != nil { // The mount's folder is covered or locked. All that is left is to give the truncation time to return.
-			size, err = 0, pause(ctx, releaseGrace)
+			size, err = 0, turns.Pause(ctx, releaseGrace)
 		}
 		pc.mu.Lock()
 		hasGrown := n.info.Size > end
@@ -205,7 +207,7 @@ func (pc *pageCache) checkPadding(ctx context.Context, n *node, r read, end int6
 		case hasGrown:
 			return errGrown
 		}
-		_ = pause(brief, time.Millisecond) // The next question fails if this does.
+		_ = turns.Pause(brief, time.Millisecond) // The next question fails if this does.
 	}
 }
 

@@ -29,6 +29,9 @@ type family struct {
 	turnWasOverdue time.Time
 	// lookedForWaiters is from when the next look for other machines' waiters is counted.
 	lookedForWaiters time.Time
+	// opening counts some opens that are under way, and isDeferringAppend is set while a save asks the queue: see fixOffsets.
+	opening           int
+	isDeferringAppend bool
 	// saving is held to save any of them, after that one's own lock.
 	saving mutex
 }

@@ -165,14 +165,14 @@ func (b *sizeBounds) mayHave(size int64) bool {
 	return !b.known || size <= b.vagueTo || slices.Contains(b.sizes, size)
 }
 
-// maxFormerEnds bounds how many a node remembers.
+// maxFormerEnds is how many a node remembers one by one. Beyond that it has one more for each handle.
 const maxFormerEnds = 64
 
 // A formerEnd is where a file ended before another machine's bytes came to follow. A write
 // there, through a descriptor that was open by then, may be meant for the end.
 type formerEnd struct {
 	offset int64
-	taken  client.Extent // by those bytes, of room that a program here had made for its own
+	taken  client.Extent // by those bytes, of room that a program here had made for its own, or where older ends may have been
 	serial uint64        // the last number that had been given to a handle
 }
 
@@ -197,11 +197,24 @@ func (pc *pageCache) noteFormerEnd(n *node, e formerEnd) {
 	if n.writers == 0 || pc.locks.isLocked(n) {
 		return
 	}
-	if len(n.formerEnds) == maxFormerEnds {
-		n.formerEnds = slices.Delete(n.formerEnds, 1, 2) // The first is where an idle descriptor stands.
-	}
 	e.serial = pc.table.serial
-	n.formerEnds = append(n.formerEnds, e)
+	n.formerEnds = joinFormerEnds(append(n.formerEnds, e), n.handles)
+}
+
+// joinFormerEnds keeps a list short and forgets nothing. Two that concern the same handles
+// become one, which covers both and all between them. So more writes may be refused, but never fewer.
+func joinFormerEnds(ends []formerEnd, handles []uint64) []formerEnd {
+	for i := 0; len(ends) > maxFormerEnds && i+1 < len(ends); {
+		a, b := ends[i], ends[i+1]
+		if slices.ContainsFunc(handles, func(h uint64) bool { return a.serial < h && h <= b.serial }) {
+			i++
+			continue
+		}
+		start := min(a.offset, b.offset)
+		span := client.Extent{Start: start, End: max(a.offset+1, b.offset+1, a.taken.End, b.taken.End)}
+		ends = slices.Replace(ends, i, i+2, formerEnd{offset: start, taken: span, serial: b.serial})
+	}
+	return ends
 }
 
 // noteMovedAppend records that an append has given n a size, and the kernel a smaller one.

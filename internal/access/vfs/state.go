@@ -11,7 +11,7 @@ type fileState uint8
 const (
 	// clean has nothing, and no draft.
 	clean fileState = iota
-	// editing has writes or a size that keep their places, or is a rewrite: see merge.go.
+	// editing has writes or a size that keep their places, or is a rewrite: see package conflict.
 	editing
 	// extending has only writes from the old end on, which may have been meant as appends. They may move.
 	extending

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/turns"
 )
 
 // Bob changes the file before each of Alice's attempts, for as long as the turn is free.
@@ -29,7 +30,7 @@ func TestALargeAppendGetsItsTurnAndIsSentAboutOnce(t *testing.T) {
 	log := "first;"
 	races := 0
 	b.fs.client.OrderUpdates(beforeUpdate(func() {
-		holder, err := b.bob.Test(t.Context(), turnRange)
+		holder, err := b.bob.Test(t.Context(), turns.Turn)
 		if err == nil && holder == nil && races < 20 {
 			races++
 			log += "line;"
@@ -50,7 +51,7 @@ func TestALargeAppendGetsItsTurnAndIsSentAboutOnce(t *testing.T) {
 		t.Errorf("%d MB were sent in %d attempts", sent>>20, races+1)
 	}
 	b.wantSaved(in, "/lock", log+string(large))
-	b.wantHeld(turnRange.Start, false)
+	b.wantHeld(turns.Turn.Start, false)
 }
 
 // beginToAppend opens the file and saves a first append, which does not look at the turn.
@@ -67,7 +68,7 @@ func TestAnAppendWaitsWhileAnotherHasTheTurn(t *testing.T) {
 	b := newLockBench(t)
 	in := b.beginToAppend()
 	began := time.Now()
-	b.check(b.bob.TryLock(t.Context(), turnRange))
+	b.check(b.bob.TryLock(t.Context(), turns.Turn))
 	b.write(in, "line;")
 	saved := make(chan syscall.Errno, 1)
 	go func() { saved <- b.fs.Fsync(&HandleRequest{Request: in.Request, Handle: in.Handle}) }()
@@ -76,16 +77,16 @@ func TestAnAppendWaitsWhileAnotherHasTheTurn(t *testing.T) {
 		if time.Since(began) < time.Second { // On a machine that stalls, the turn may have run out.
 			t.Fatalf("the append has ended with %v", status)
 		}
-	case <-time.After(3 * turnInterval):
+	case <-time.After(3 * turns.Interval):
 	}
-	b.check(b.bob.Unlock(t.Context(), turnRange))
+	b.check(b.bob.Unlock(t.Context(), turns.Turn))
 	b.wantSaved(in, "/lock", "first;line;")
 }
 
 func TestTheTurnAndProgramsLocksLeaveEachOtherAlone(t *testing.T) {
 	b := newLockBench(t)
 	in := b.beginToAppend()
-	b.check(b.bob.TryLock(t.Context(), turnRange))
+	b.check(b.bob.TryLock(t.Context(), turns.Turn))
 	b.check(b.lock(t.Context(), in.Handle, 0))
 	b.fs.locker.unlockHandle(in.Handle)
 
@@ -96,9 +97,9 @@ func TestTheTurnAndProgramsLocksLeaveEachOtherAlone(t *testing.T) {
 
 func TestATurnThatIsNeverGivenUpStopsNoAppend(t *testing.T) {
 	b := newLockBench(t)
-	b.fs.saver.longestTurn = turnInterval
+	b.fs.saver.longestTurn = turns.Interval
 	in := b.beginToAppend()
-	b.check(b.bob.TryLock(t.Context(), turnRange))
+	b.check(b.bob.TryLock(t.Context(), turns.Turn))
 	b.write(in, "line;")
 	b.wantSaved(in, "/lock", "first;line;")
 }

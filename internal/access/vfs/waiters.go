@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/turns"
 )
 
 // This file keeps a distant waiter from starving. Waiters poll, so a machine that takes a lock again at once would always win.
@@ -25,10 +26,10 @@ const (
 	afterVainYield = 10 * time.Second
 )
 
-// mirrorOf returns where waiters for r show themselves. It lies behind endRange.
+// mirrorOf returns where waiters for r show themselves. It lies behind turns.End.
 func mirrorOf(r client.Range, exclusive bool) client.Range {
-	room := math.MaxUint64 - 1 - endRange.End // The last byte marks a lock that is kept.
-	return client.Range{Start: endRange.End + min(r.Start, room-1), End: endRange.End + min(r.End, room), Exclusive: exclusive}
+	room := math.MaxUint64 - 1 - turns.End.End // The last byte marks a lock that is kept.
+	return client.Range{Start: turns.End.End + min(r.Start, room-1), End: turns.End.End + min(r.End, room), Exclusive: exclusive}
 }
 
 // mirrorLock returns a lock for the mirror of l's file, which holds nothing yet.
@@ -43,7 +44,7 @@ func (lc *locker) waitInSight(waiting context.Context, l *fileLock, r client.Ran
 	waiting, stop := context.WithCancel(waiting)
 	defer stop()
 	go func() {
-		for pause(waiting, longWait) == nil {
+		for turns.Pause(waiting, longWait) == nil {
 			lc.showWait(waiting, l, mirrorOf(r, false))
 		}
 	}()
@@ -100,10 +101,10 @@ func (lc *locker) yieldToWaiters(waiting context.Context, l *fileLock, r client.
 	}()
 	for {
 		waiter, _ := mirror.Test(waiting, mirrorOf(r, true)) // If a failure lasts, the lock's call reports it.
-		if waiter == nil || waiter.Start < endRange.End {
+		if waiter == nil || waiter.Start < turns.End.End {
 			return
 		}
-		if holder, err := mirror.Test(waiting, r); holder != nil || err != nil || pause(waiting, turnInterval/4) != nil {
+		if holder, err := mirror.Test(waiting, r); holder != nil || err != nil || turns.Pause(waiting, turns.Interval/4) != nil {
 			return
 		}
 	}

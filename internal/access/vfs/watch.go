@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/vfs/turns"
 )
 
 // A file grows for as long as it has a reader, since sendfile and splice never ask for a size. So the mount looks at each,
@@ -58,7 +59,7 @@ func (w *watcher) wants(n *node) bool { return n.readers > 0 && !n.executed && w
 // run ends when no file is left.
 func (w *watcher) run() {
 	hashes := newHashMemo(w.fingerprintAt)
-	for pause(w.life, watchTick) == nil {
+	for turns.Pause(w.life, watchTick) == nil {
 		due, watched := w.takeDue()
 		if watched == 0 {
 			return

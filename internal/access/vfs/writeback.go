@@ -9,7 +9,9 @@ import (
 	"errors"
 	"maps"
 	"path"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -72,9 +74,9 @@ func (up *updater) deferFor(ctx context.Context, n *node, t *writeback.Ticket, c
 
 // deferSave queues the saving of n's draft if that is allowed, and reports whether
 // it did. A large file is never deferred: only the servers have all of its blocks, so
-// no copy could be kept while they are away. The caller holds n's lock.
+// no copy could be kept while they are away. Nor is a part of an append, whose lock on the end would be gone first. The caller holds n's lock.
 func (sv *saver) deferSave(ctx context.Context, n *node, content *client.Content, attr client.Attr) bool {
-	if sv.reader.queue == nil || content.Size() > draftMemory {
+	if sv.reader.queue == nil || content.Size() > draftMemory || n.splitsCall || n.endLock != nil {
 		return false
 	}
 	sv.mu.Lock()
@@ -87,7 +89,20 @@ func (sv *saver) deferSave(ctx context.Context, n *node, content *client.Content
 	if d := n.draft; !d.positioned && !d.byPath && n.unsaved.Mode == nil {
 		t.Appended = d.size - d.kept
 	}
+	if t.Appended > 0 && sv.table.needsOffsets(n) {
+		sv.mu.Unlock()
+		return false
+	}
+	family := n.family
+	family.isDeferringAppend = t.Appended > 0
 	sv.mu.Unlock()
+	if t.Appended > 0 {
+		defer func() {
+			sv.mu.Lock()
+			defer sv.mu.Unlock()
+			family.isDeferringAppend = false
+		}()
+	}
 	t.Data = make([]byte, n.draft.size)
 	if _, err := n.draft.ReadAt(ctx, t.Data, 0); err != nil {
 		return false
@@ -113,6 +128,50 @@ func (sv *saver) deferSave(ctx context.Context, n *node, content *client.Content
 		meta.Apply(&info, attr, *attr.ChangeTime)
 		return []writeback.Effect{{Path: at, Info: &info}}
 	})
+}
+
+// A deferred append moves if its lease is lost, so no program may rely on where it is. It is deferred only
+// while its file is open for nothing else. Any other open, and any truncation, waits until it has been saved.
+
+// needsOffsets reports whether a program has n's file open for more than appending, or is opening it so. The caller holds mu.
+func (nt *nodeTable) needsOffsets(n *node) bool {
+	needs := func(n *node) bool {
+		return slices.ContainsFunc(nt.handlesOn(n), func(h handle) bool { return h.reads || !h.appends })
+	}
+	return n.family.opening > 0 || slices.ContainsFunc(append(nt.siblings(n), n), needs)
+}
+
+// awaitAppends returns once no append to n's file is deferred.
+func (rd *reader) awaitAppends(ctx context.Context, n *node) error {
+	if !rd.queue.HasAppends(meta.Inode(new(rd.table.infoOf(n)))) {
+		return nil
+	}
+	return rd.queue.Drain(ctx)
+}
+
+// fixOffsets comes before an open of n with some flags. That counts for needsOffsets until done is called.
+func (ed *editor) fixOffsets(ctx context.Context, n *node, flags uint32) (done func(), err error) {
+	if ed.reader.queue == nil || flags&(syscall.O_ACCMODE|syscall.O_APPEND|syscall.O_TRUNC) == syscall.O_WRONLY|syscall.O_APPEND {
+		return func() {}, nil
+	}
+	ed.mu.Lock()
+	family := n.family
+	family.opening++
+	isDeferring := family.isDeferringAppend
+	ed.mu.Unlock()
+	if isDeferring {
+		if err = family.saving.lock(ctx); err == nil {
+			family.saving.unlock()
+		}
+	}
+	if err == nil {
+		err = ed.reader.awaitAppends(ctx, n)
+	}
+	return func() {
+		ed.mu.Lock()
+		defer ed.mu.Unlock()
+		family.opening--
+	}, err
 }
 
 // planned is the tree as the queue will leave it. It is never stale.

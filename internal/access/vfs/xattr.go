@@ -127,7 +127,7 @@ func (e xattrEdit) applyTo(xattrs map[string][]byte) (map[string][]byte, error) 
 	edited := meta.XattrEdits{e.name: e.value}.ApplyTo(xattrs)
 	size := 0
 	for name, value := range edited {
-		if name != holesXattr && name != meta.SavesXattr { // There is room for those beyond the limit.
+		if name != holesXattr && !meta.HoldsSaveCounts(name) { // There is room for those beyond the limit.
 			size += len(name) + len(value) + 4
 		}
 	}

@@ -152,23 +152,23 @@ type withOverlay struct {
 	saved func() source.Tree
 }
 
-// look calls do with the overlay, at a moment when that is right.
-func (s withOverlay) look(ctx context.Context, do func(*overlay)) error {
+// look calls do with the overlay, at a moment when that is right. do reports whether the overlay had anything to say.
+func (s withOverlay) look(ctx context.Context, do func(*overlay) bool) error {
 	q := s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if err := q.await(ctx, func() bool { return !q.failing }); err != nil {
-		return err
-	}
-	do(&q.overlay)
-	return nil
+	return q.await(ctx, func() bool { return !do(&q.overlay) || !q.isUnsettled() })
 }
 
 func (s withOverlay) Stat(ctx context.Context, at string, fetch bool) (client.Info, error) {
 	var info client.Info
 	var known bool
 	var refusal error
-	if err := s.look(ctx, func(o *overlay) { info, known, refusal = o.find(at) }); err != nil {
+	err := s.look(ctx, func(o *overlay) bool {
+		info, known, refusal = o.find(at)
+		return known
+	})
+	if err != nil {
 		return client.Info{}, err
 	}
 	if known {
@@ -179,7 +179,11 @@ func (s withOverlay) Stat(ctx context.Context, at string, fetch bool) (client.In
 
 func (s withOverlay) StatIn(ctx context.Context, at string, fetch bool) (dir, info client.Info, err error) {
 	var known bool
-	if err := s.look(ctx, func(o *overlay) { _, known, _ = o.find(at) }); err != nil {
+	err = s.look(ctx, func(o *overlay) bool {
+		_, known, _ = o.find(at)
+		return known
+	})
+	if err != nil {
 		return dir, info, err
 	}
 	if !known {
@@ -198,9 +202,10 @@ func (s withOverlay) StatIn(ctx context.Context, at string, fetch bool) (dir, in
 func (s withOverlay) List(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	var queued map[string]overlaid
 	var isNew bool
-	err := s.look(ctx, func(o *overlay) {
+	err := s.look(ctx, func(o *overlay) bool {
 		queued = maps.Clone(o.entries[dir])
 		isNew = o.newDirs[dir] != nil
+		return isNew || len(queued) > 0
 	})
 	if err != nil {
 		return client.Info{}, err

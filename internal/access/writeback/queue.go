@@ -38,9 +38,6 @@ const (
 	roomPoll = 200 * time.Millisecond
 )
 
-// errLostRace says that another machine has saved the file to which an append was to go.
-var errLostRace = errors.New("the file has a newer version")
-
 // A Queue saves deferred changes in the background, in order. Those that gather
 // between two updates go together. Until a change is saved,
 // the queue's overlay shows it.
@@ -48,6 +45,9 @@ var errLostRace = errors.New("the file has a newer version")
 // Each change was checked under an exclusive lease and is fenced by it, so it is refused only if the policy
 // changes, the servers are full, or that lease is lost and another machine changes the same path.
 // It is then kept in the home, with whatever may depend on it.
+//
+// Once the lease of any queued change has ended, the queue is unsettled until that change has left: nothing new is deferred, and nothing
+// is answered from the overlay. If the lease was lost, all that is queued is saved only where what it was made on is unchanged.
 //
 // A kill equals a pause: all that the queue decides by is in the home. The log has each change with its leases and its
 // makers, the device's journal has the outcome of the last update, and unreported.go has the losses.
@@ -77,15 +77,21 @@ type Queue struct {
 	progress chan struct{} // closed and replaced whenever tickets leave
 	serial   uint64        // of the last ticket that was added
 	overlay  overlay
-	failures int   // how often changes were not saved
+	failures int   // how often changes were not saved, or have lost their lease
 	failing  bool  // the overlay may show some of those, so it is of no use until the queue is empty
 	homeFull bool  // nothing can be saved or kept just now
 	stopping bool  // the mount is about to end, so nothing more is deferred
 	maxBytes int64 // see pace
 	claims   map[*claim]struct{}
 
-	leaseNumbers map[*client.Lease]uint64 // by which the log tells leases apart
-	lastFailure  error
+	leases      map[*client.Lease]leaseUse // since the queue was last empty
+	lastFailure error
+}
+
+// A leaseUse is what the queue has deferred under a lease.
+type leaseUse struct {
+	number uint64 // by which the log tells leases apart
+	last   uint64 // the serial of the last such change
 }
 
 // A Config says what a mount's queue works with.
@@ -107,7 +113,7 @@ func newQueue(c *client.Client, home string, logger *slog.Logger) *Queue {
 		client: c, log: logger, home: home,
 		wake: newSignal(), hurry: newSignal(), progress: make(chan struct{}),
 		maxBytes: minQueuedBytes, claims: map[*claim]struct{}{},
-		losses: NewLosses(Keeper{c, home}), leaseNumbers: map[*client.Lease]uint64{},
+		losses: NewLosses(Keeper{c, home}), leases: map[*client.Lease]leaseUse{},
 	}
 }
 
@@ -162,13 +168,23 @@ func (q *Queue) await(ctx context.Context, done func() bool) error {
 	return nil
 }
 
-// awaitRoom waits until the queue is not full. It returns what add needs to tell
+// isUnsettled reports whether what is queued may not be what will be saved, or may hide another machine's save. The caller holds mu.
+func (q *Queue) isUnsettled() bool {
+	for lease, use := range q.leases {
+		if !q.passed(use.last) && lease.Remaining() == 0 {
+			return true
+		}
+	}
+	return q.failing
+}
+
+// awaitRoom waits until the queue is neither full nor unsettled. It returns what add needs to tell
 // whether a change has failed since.
 func (q *Queue) awaitRoom(ctx context.Context) (failures int, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	err = q.await(ctx, func() bool {
-		return len(q.tickets) < maxQueued && q.bytes < q.maxBytes && !q.failing && !q.disk.isLong()
+		return len(q.tickets) < maxQueued && q.bytes < q.maxBytes && !q.isUnsettled() && !q.disk.isLong()
 	})
 	return q.failures, err
 }
@@ -180,7 +196,7 @@ func (q *Queue) add(t *Ticket, c *claim, effects []Effect, failures int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	ended := func(l *client.Lease) bool { return l.Remaining() == 0 }
-	if q.stopping || q.homeFull || c.contested || q.failures != failures || slices.ContainsFunc(t.leases, ended) {
+	if q.stopping || q.homeFull || c.contested || q.failures != failures || q.isUnsettled() || slices.ContainsFunc(t.leases, ended) {
 		return false
 	}
 	if t.concludes() && q.losses.Unheard() != nil {
@@ -209,10 +225,9 @@ func (q *Queue) writeDown(t *Ticket) (ok bool) {
 		q.release = release
 	}
 	for _, lease := range t.leases {
-		if q.leaseNumbers[lease] == 0 {
-			q.leaseNumbers[lease] = uint64(len(q.leaseNumbers) + 1)
-		}
-		t.under = addOnce(t.under, q.leaseNumbers[lease])
+		number := cmp.Or(q.leases[lease].number, uint64(len(q.leases)+1))
+		q.leases[lease] = leaseUse{number, q.serial + 1}
+		t.under = addOnce(t.under, number)
 	}
 	if q.disk.append(entryFor(q.runNumber, q.serial+1, &t.record)) != nil {
 		if len(q.tickets) == 0 {
@@ -284,6 +299,7 @@ func (q *Queue) run(ctx context.Context) {
 	gathered := time.NewTimer(0)
 	for size := maxBatch; ctx.Err() == nil; {
 		if q.IsEmpty() {
+			size = maxBatch
 			select {
 			case <-q.wake:
 			case <-ctx.Done():
@@ -298,8 +314,8 @@ func (q *Queue) run(ctx context.Context) {
 		}
 		first := q.oldest()
 		gathered.Reset(gatherTime)
-		if size = q.SaveFront(ctx, size); q.oldest() == first {
-			q.hurry.raise() // It is to be tried again.
+		if size = q.SaveFront(ctx, size); q.oldest() == first || size < maxBatch {
+			q.hurry.raise() // It is to be tried again, or the rest has waited already.
 		}
 	}
 	q.mu.Lock()
@@ -335,11 +351,18 @@ func (q *Queue) Front(size int) []*Ticket {
 	return slices.Clone(q.tickets[:min(size, len(q.tickets))])
 }
 
-// SaveFront applies the oldest tickets as one update, and returns the size of the next batch. After a
-// refusal that is half as large, until the change at fault is alone.
+// SaveFront applies the oldest tickets as one update, and returns the size of the next batch. That is halved after
+// a refusal, until the change at fault is alone, and doubled after a success. So a run of refusals costs one update each.
 func (q *Queue) SaveFront(ctx context.Context, size int) (nextSize int) {
 	batch, began := q.Front(size), time.Now()
 	err := q.Send(ctx, batch)
+	if appends := leadingAppends(batch); len(appends) > 0 && (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrExist)) {
+		if len(appends) < len(batch) {
+			return len(appends)
+		}
+		batch = leadingAppends(q.Front(maxBatch))
+		err = q.appendAgain(ctx, batch)
+	}
 	switch {
 	case err == nil:
 		q.pace(batch, time.Since(began))
@@ -351,32 +374,61 @@ func (q *Queue) SaveFront(ctx context.Context, size int) (nextSize int) {
 			}
 		}
 		q.remove(batch, nil)
+		return min(2*min(size, maxBatch), maxBatch)
 	case ctx.Err() != nil:
 	case errors.Is(err, client.ErrMayApply) || errors.Is(err, client.ErrTampering):
 		q.fail(ctx, err, func(*Ticket) bool { return true })
 	case isHomeFull(err):
 		q.pauseForRoom(ctx) // There is no room to keep them either.
 	case errors.Is(err, client.ErrLockLost) && !batch[len(batch)-1].unleased:
-		for _, t := range batch {
-			t.unleased = true
-		}
+		q.noteLostLease()
 	case len(batch) > 1:
 		return len(batch) / 2
-	case err == errLostRace: // An append has lost a race, and is made again.
 	default:
-		overtaken := meta.IsElsewhere(err) || errors.Is(err, client.ErrExist) || errors.Is(err, client.ErrNotEmpty)
-		q.fail(ctx, err, dependents(batch[0], batch[0].unleased && overtaken))
+		q.fail(ctx, err, q.refusedWith(ctx, batch[0], err))
 	}
-	return maxBatch
+	return size
+}
+
+// noteLostLease has all that is queued made again from its records.
+func (q *Queue) noteLostLease() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.failures++
+	q.failing = true
+	for _, t := range q.tickets {
+		t.unleased = true
+	}
+}
+
+// refusedWith returns a function that picks, from tickets in order, one that was refused and those that go with it.
+func (q *Queue) refusedWith(ctx context.Context, refused *Ticket, cause error) func(*Ticket) bool {
+	overtaken := meta.IsElsewhere(cause) || errors.Is(cause, client.ErrExist) || errors.Is(cause, client.ErrNotEmpty)
+	alsoRefused := func(t *Ticket) bool { return refused.unleased && overtaken && t.sharesLease(&refused.record) }
+	if errors.Is(cause, client.ErrOverQuota) {
+		alsoRefused = q.withoutRoom(ctx, refused)
+	}
+	return dependents(refused, alsoRefused)
 }
 
 // Send has the servers apply a batch from the front. It stays in the queue, as it does if the mount is killed next.
 func (q *Queue) Send(ctx context.Context, batch []*Ticket) error {
-	ctx = context.WithValue(ctx, fromQueueKey{}, true)
 	update, err := newBatchUpdate(ctx, q.client, batch)
 	if err != nil {
 		return err
 	}
+	saved, err := q.apply(ctx, batch, update.changes...)
+	if err != nil {
+		return err
+	}
+	for i, t := range batch {
+		t.id = saved.Version(update.firsts[i])
+	}
+	return nil
+}
+
+// apply saves the changes that stand for a batch, so that the next process can tell whether it did.
+func (q *Queue) apply(ctx context.Context, batch []*Ticket, changes ...client.Change) (saved client.Saved, err error) {
 	sending := entryAbout(logSending, batch)
 	naming := batchTag{q.runNumber, batch[0].serial, batch[len(batch)-1].serial}.encode()
 	sending.Tag, sending.LastTag = cmp.Or(naming, client.Tag(rand.Uint64()|1)), q.client.LastTag()
@@ -388,41 +440,15 @@ func (q *Queue) Send(ctx context.Context, batch []*Ticket) error {
 		q.hasGivenUp = q.hasGivenUp && err != nil
 	}
 	if err != nil {
-		return err
+		return saved, err
 	}
-	var saved client.Saved
+	ctx = context.WithValue(ctx, fromQueueKey{}, true)
 	for range sendAttempts {
-		if saved, err = q.client.ApplyTagged(ctx, sending.Tag, update.changes...); !errors.Is(err, client.ErrNotSaved) {
+		if saved, err = q.client.ApplyTagged(ctx, sending.Tag, changes...); !errors.Is(err, client.ErrNotSaved) {
 			break
 		}
 	}
-	lostRace := errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrExist)
-	if lostRace && len(batch) == 1 && batch[0].unleased && batch[0].Appended > 0 {
-		return errLostRace
-	}
-	if err != nil {
-		return err
-	}
-	for i, t := range batch {
-		t.id = saved.Version(update.firsts[i])
-		t.epoch = saved.Epoch
-	}
-	if update.rival != 0 {
-		q.followRival(batch[0], update.rival)
-	}
-	return nil
-}
-
-// followRival comes when an append has gone to another machine's file instead of creating one. Later appends go there too.
-func (q *Queue) followRival(first *Ticket, rival uint64) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	first.Created = nil
-	for _, t := range q.tickets {
-		if t.Appended > 0 && t.before[0].Inode == first.after.Inode {
-			t.before[0].Inode = rival
-		}
-	}
+	return saved, err
 }
 
 // pace adjusts the bound on the backlog to how long a batch has taken. A small batch
@@ -458,14 +484,12 @@ func (q *Queue) pauseForRoom(ctx context.Context) {
 	}
 }
 
-// dependents returns a function that picks, from tickets in order, one that failed
-// and those that must not be saved without it. Removals and renames are always
-// among them.
-func dependents(failed *Ticket, leaseLost bool) func(*Ticket) bool {
+// dependents returns a function that picks, from tickets in order, one that failed, any others that are
+// refused too, and those that must not be saved without them. Removals and renames are always among them.
+func dependents(failed *Ticket, alsoRefused func(*Ticket) bool) func(*Ticket) bool {
 	paths := slices.Clone(failed.Paths)
 	return func(t *Ticket) bool {
-		sameLease := leaseLost && t.sharesLease(&failed.record)
-		depends := sameLease || t.concludes() || overlap(t.Paths, paths)
+		depends := t.concludes() || overlap(t.Paths, paths) || alsoRefused(t)
 		if depends {
 			paths = append(paths, t.Paths...)
 		}
@@ -548,7 +572,7 @@ func (q *Queue) remove(done []*Ticket, err error) {
 		q.failing = false
 		ids := q.overlay.ids
 		q.overlay = overlay{}
-		clear(q.leaseNumbers)
+		clear(q.leases)
 		if len(q.claims) > 0 { // A change may be between its plan and the queue.
 			q.overlay.ids = ids
 		}

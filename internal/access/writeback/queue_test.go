@@ -6,7 +6,7 @@ import "testing"
 
 func TestARefusalHoldsBackOnlyWhatMayDependOnIt(t *testing.T) {
 	failed := NewTicket(ActionMkdir, "/a/new")
-	depends := dependents(failed, false)
+	depends := dependents(failed, func(*Ticket) bool { return false })
 	for _, step := range []struct {
 		ticket *Ticket
 		want   bool

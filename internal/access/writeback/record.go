@@ -5,14 +5,11 @@ package writeback
 import (
 	"bytes"
 	"context"
-	"errors"
-	"io"
 	"io/fs"
 	"maps"
 	"path"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -22,8 +19,7 @@ import (
 
 // A deferred change rests on a lease. If that is lost, or the mount dies, the change is
 // sent again on condition that its paths still hold what they held when it was made.
-// An append needs only its file, and goes to the end of the newest version.
-// See journal/a-log-for-deferred-changes.md.
+// An append needs only its file: see append.go. See journal/a-log-for-deferred-changes.md.
 
 // A record describes a deferred change so that it can be made again, by another process too.
 type record struct {
@@ -88,6 +84,18 @@ func (e *entry) attr() client.Attr {
 	})
 }
 
+// attrSince leaves out the times that a change has not set. A directory's are no part of its condition, and may have moved on.
+func (e *entry) attrSince(before *entry) client.Attr {
+	attr := e.attr()
+	if e.Modified == before.Modified {
+		attr.ModTime = nil
+	}
+	if e.Accessed == before.Accessed {
+		attr.AccessTime = nil
+	}
+	return attr
+}
+
 // infoAt returns what a tree has at a path, or nil.
 func infoAt(ctx context.Context, tree source.Tree, at string) (*client.Info, error) {
 	info, err := tree.Stat(ctx, at, false)
@@ -98,9 +106,9 @@ func infoAt(ctx context.Context, tree source.Tree, at string) (*client.Info, err
 }
 
 // complete records what a change finds in a tree, and what it leaves there.
-func (r *record) complete(ctx context.Context, tree source.Tree, effects []Effect) error {
-	r.dirs, r.before = nil, nil
-	for _, at := range r.Paths {
+func (t *Ticket) complete(ctx context.Context, tree source.Tree, effects []Effect) error {
+	t.dirs, t.before = nil, nil
+	for _, at := range t.Paths {
 		dir, err := infoAt(ctx, tree, path.Dir(at))
 		if err != nil {
 			return err
@@ -109,16 +117,18 @@ func (r *record) complete(ctx context.Context, tree source.Tree, effects []Effec
 		if err != nil {
 			return err
 		}
-		r.dirs = append(r.dirs, newEntry(dir).Inode)
-		r.before = append(r.before, newEntry(found))
+		t.dirs = append(t.dirs, newEntry(dir).Inode)
+		t.before = append(t.before, newEntry(found))
+		t.growth = growthOf(t.Action, found, t.bytes())
 	}
-	last := slices.IndexFunc(effects, func(e Effect) bool { return e.Path == r.Paths[len(r.Paths)-1] })
-	r.after = newEntry(effects[last].Info)
+	last := slices.IndexFunc(effects, func(e Effect) bool { return e.Path == t.Paths[len(t.Paths)-1] })
+	t.after = newEntry(effects[last].Info)
 	return nil
 }
 
-// remake returns the changes that r describes, with no condition.
-func (r *record) remake(ctx context.Context, c *client.Client) ([]client.Change, error) {
+// remake returns the changes that r describes, with no condition. A write keeps any content that it
+// still has, since open files and later changes know it by that hash.
+func (r *record) remake(ctx context.Context, c *client.Client, content *client.Content) (_ []client.Change, err error) {
 	at, attr := r.Paths[0], r.after.attr()
 	if target, isSymlink := strings.CutPrefix(r.Action, ActionSymlink); isSymlink {
 		return []client.Change{client.Symlink(at, target, attr)}, nil
@@ -127,14 +137,16 @@ func (r *record) remake(ctx context.Context, c *client.Client) ([]client.Change,
 	case ActionMkdir:
 		return []client.Change{client.Mkdir(at, attr)}, nil
 	case ActionSetAttr:
-		return []client.Change{client.SetAttr(at, attr)}, nil
+		return []client.Change{client.SetAttr(at, r.after.attrSince(&r.before[0]))}, nil
 	case ActionRemove:
 		return []client.Change{client.Remove(at)}, nil
 	case actionRename:
 		to := r.Paths[len(r.Paths)-1]
 		return []client.Change{client.Rename(at, to), client.SetAttr(to, client.Attr{ChangeTime: attr.ChangeTime})}, nil
 	}
-	content, err := c.Seal(ctx, at, r.Data)
+	if content == nil {
+		content, err = c.Seal(ctx, at, r.Data)
+	}
 	return []client.Change{r.after.write(at, content, attr)}, err
 }
 
@@ -145,7 +157,6 @@ type batchUpdate struct {
 	firsts  []int           // of each ticket's own changes
 	changed map[string]bool // the paths that those name
 	checked map[string]bool // the directories that have a condition
-	rival   uint64          // the inode number of the file that an append goes to instead of creating one, or 0
 }
 
 func newBatchUpdate(ctx context.Context, c *client.Client, batch []*Ticket) (*batchUpdate, error) {
@@ -154,11 +165,7 @@ func newBatchUpdate(ctx context.Context, c *client.Client, batch []*Ticket) (*ba
 		own := t.Changes
 		if t.unleased {
 			var err error
-			own, err = u.remake(ctx, &t.record)
-			if errors.Is(err, client.ErrConflict) && t.Appended > 0 && len(batch) == 1 {
-				own, err = u.appendAgain(ctx, &t.record)
-			}
-			if err != nil {
+			if own, err = u.remake(ctx, t); err != nil {
 				return nil, err
 			}
 		}
@@ -171,57 +178,14 @@ func newBatchUpdate(ctx context.Context, c *client.Client, batch []*Ticket) (*ba
 	return u, nil
 }
 
-// remake returns the changes that r describes, and makes the update conditional on their paths.
-func (u *batchUpdate) remake(ctx context.Context, r *record) ([]client.Change, error) {
-	for i := range r.Paths {
-		if err := u.require(ctx, r, i); err != nil {
+// remake returns the changes that t describes, and makes the update conditional on their paths.
+func (u *batchUpdate) remake(ctx context.Context, t *Ticket) ([]client.Change, error) {
+	for i := range t.Paths {
+		if err := u.require(ctx, &t.record, i); err != nil {
 			return nil, err
 		}
 	}
-	return r.remake(ctx, u.client)
-}
-
-// appendAgain returns the change that puts r's appended bytes after what another machine has saved in the same file.
-// If r has created the file, that is whichever has its name in the same directory.
-func (u *batchUpdate) appendAgain(ctx context.Context, r *record) ([]client.Change, error) {
-	c, at := u.client, r.Paths[0]
-	dir, found, err := source.StatApart(ctx, source.Fresh(c), at, true)
-	if err != nil {
-		return nil, err
-	}
-	isSameFile := meta.Inode(&found) == r.before[0].Inode
-	isRival := !r.before[0].exists() && meta.Inode(&dir) == r.dirs[0]
-	if !isSameFile && !isRival || meta.FileType(&found) != syscall.S_IFREG || found.Mode&(fs.ModeSetuid|fs.ModeSetgid) != 0 {
-		return nil, &client.Error{Op: "save", Path: at, Err: client.ErrConflict}
-	}
-	if isRival {
-		u.rival = meta.Inode(&found)
-	}
-	added := client.Extent{Start: found.Size, End: found.Size + r.Appended}
-	newest := c.OpenInfo(found)
-	content, err := newest.Rewrite(ctx, at, client.Edit{
-		Size: added.End, Kept: added.Start, Written: []client.Extent{added},
-		Bytes: longerFile{ctx, newest, r.Data[int64(len(r.Data))-r.Appended:]},
-	})
-	counts := meta.SaveCountsOf(&found).WithAppend(r.Appended)
-	attr := client.Attr{Xattrs: meta.XattrEdits{meta.SavesXattr: counts.Encode()}.ApplyTo(found.Xattrs)}
-	return []client.Change{r.after.write(at, content, attr).IfVersion(found.Version)}, err
-}
-
-// A longerFile reads a saved version with some bytes after it.
-type longerFile struct {
-	ctx   context.Context
-	saved *client.File
-	added []byte
-}
-
-func (f longerFile) ReadAt(p []byte, off int64) (int, error) {
-	size, err := f.saved.ReadAt(f.ctx, p, off)
-	if err != io.EOF {
-		return size, err
-	}
-	more, err := bytes.NewReader(f.added).ReadAt(p[size:], off+int64(size)-f.saved.Info().Size)
-	return size + more, err
+	return t.remake(ctx, u.client, t.Content)
 }
 
 // require makes the update conditional on one of a record's paths, and its directory, being as they

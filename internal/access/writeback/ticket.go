@@ -25,12 +25,12 @@ type Ticket struct {
 	Changes  []client.Change
 	leases   []*client.Lease
 	unleased bool            // they have ended, so it is made again from its record
+	growth   client.Usage    // what it adds to its quotas, unless it comes from the log
 	Content  *client.Content // what it writes, or nil
 	File     *client.File    // reads that
 	// Created is set if it creates an entry, and is told the ID once that is saved.
 	Created func(id uint64)
 	id      uint64 // of that entry, once it is saved
-	epoch   uint64 // at which it was saved
 	left    bool
 	Err     error // why it was not saved; set before it leaves the queue
 }

@@ -26,34 +26,45 @@ func (e XattrEdits) ApplyTo(xattrs map[string][]byte) map[string][]byte {
 	return edited
 }
 
-// SavesXattr holds a file's saveCounts.
-const SavesXattr = "forkguard.saves"
+const (
+	// savesXattr has the low halves of a file's SaveCounts, and then splitMark if its version may end within an append.
+	savesXattr = "forkguard.saves"
+	// lapsXattr has the high half of Appends, unless that is 0.
+	lapsXattr = "forkguard.laps"
 
-// saveCounts count those saves of a file that a truncation which was called earlier must not erase.
-type saveCounts struct {
-	Appends uint32 // in bytes
+	savesSize = 8
+	splitMark = 1
+)
+
+// HoldsSaveCounts reports whether an attribute is one of those.
+func HoldsSaveCounts(name string) bool { return name == savesXattr || name == lapsXattr }
+
+// SaveCounts count those saves of a file that a truncation which was called earlier must not erase.
+type SaveCounts struct {
+	Appends uint64 // in bytes
 	Edits   uint32 // by mounts that held a lock
 }
 
-var SaveCountsSize = binary.Size(saveCounts{})
-
-func SaveCountsOf(info *client.Info) (counts saveCounts) {
-	stored := make([]byte, SaveCountsSize)
-	copy(stored, info.Xattrs[SavesXattr])
-	_, _ = binary.Decode(stored, binary.BigEndian, &counts) // It has the right size.
-	return counts
+func SaveCountsOf(info *client.Info) SaveCounts {
+	var saves, laps [savesSize]byte
+	copy(saves[:], info.Xattrs[savesXattr])
+	copy(laps[:], info.Xattrs[lapsXattr])
+	word := binary.BigEndian.Uint32
+	return SaveCounts{Appends: uint64(word(laps[:]))<<32 | uint64(word(saves[:])), Edits: word(saves[4:])}
 }
 
-// WithAppend returns the counts after a save that has appended some bytes, or none.
-func (c saveCounts) WithAppend(bytes int64) saveCounts {
-	if bytes > 0 {
-		c.Appends += max(uint32(bytes), 1)
+// MayEndMidCall reports whether a version may have been saved between two parts of an append: see package turns.
+func MayEndMidCall(info *client.Info) bool { return len(info.Xattrs[savesXattr]) == savesSize+1 }
+
+// Encode returns the edits that give a version these counts.
+func (c SaveCounts) Encode(mayEndMidCall bool) XattrEdits {
+	word := binary.BigEndian.AppendUint32
+	edits := XattrEdits{savesXattr: word(word(nil, uint32(c.Appends)), c.Edits)}
+	if mayEndMidCall {
+		edits[savesXattr] = append(edits[savesXattr], splitMark)
 	}
-	return c
-}
-
-// Encode returns the value of [SavesXattr].
-func (c saveCounts) Encode() []byte {
-	value, _ := binary.Append(nil, binary.BigEndian, c) // It has a fixed size.
-	return value
+	if laps := uint32(c.Appends >> 32); laps > 0 {
+		edits[lapsXattr] = word(nil, laps)
+	}
+	return edits
 }
