@@ -29,17 +29,11 @@ var appends = workload{
 	judge: func(j *judge, record []event) { judgeLogs(j, record, "appends") },
 }
 
-// follow is the same, with programs that keep the log open as tail -f does. Those do not
-// run under --writeback, where they could see lines that are then lost with a lease.
+// follow is the same, with programs that keep the log open as tail -f does.
 var follow = workload{
 	name:    "follow",
 	prepare: func(*stage) error { return makeDirs("follow") },
-	copies: func(m machine) int {
-		if m.Writeback {
-			return 1
-		}
-		return 2
-	},
+	copies:  func(machine) int { return 2 },
 	round: func(w *worker) {
 		w.rest(400 * time.Millisecond)
 		if log := currentLog("follow", followedFor); strings.HasSuffix(w.Name, "0") {

@@ -32,6 +32,19 @@ func (t *tally) note(kind, victim string) {
 	fmt.Fprintln(t.log, now(), time.Now().Format("15:04:05.000"), kind, victim)
 }
 
+// lacks returns the kinds of fault that were asked for and have yet to happen.
+func (t *tally) lacks(faults string) (kinds []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	done := strings.Join(slices.Collect(maps.Keys(t.counts)), ",")
+	for kind, askedBy := range map[string]string{"node ": "nodes", "mount pause": "mounts", "mount cut": "mounts"} {
+		if strings.Contains(faults, askedBy) && !strings.Contains(done, kind) {
+			kinds = append(kinds, kind)
+		}
+	}
+	return kinds
+}
+
 func (t *tally) String() string {
 	var parts []string
 	for _, kind := range slices.Sorted(maps.Keys(t.counts)) {
@@ -40,23 +53,34 @@ func (t *tally) String() string {
 	return strings.Join(parts, ", ")
 }
 
-// injectFaults breaks nodes and mounts for a while, and returns when all are healed.
-func injectFaults(ctx context.Context, s *stage, o options) (t *tally, err error) {
+// injectFaults breaks nodes and mounts until enough has been done, and returns when all are healed.
+func injectFaults(ctx context.Context, c *crew, o options) (t *tally, err error) {
+	s := c.stage
 	t = &tally{counts: map[string]int{}}
 	if t.log, err = os.Create(s.log("faults.log")); err != nil {
 		return t, err
 	}
 	defer t.log.Close()
-	ctx, cancel := context.WithTimeout(ctx, o.length)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var running sync.WaitGroup
 	if strings.Contains(o.faults, "nodes") {
-		running.Go(func() { err = breakNodes(ctx, s, t, rand.New(rand.NewPCG(o.seed, 1))) })
+		running.Go(func() {
+			if err = breakNodes(ctx, s, t, rand.New(rand.NewPCG(o.seed, 1))); err != nil {
+				cancel()
+			}
+		})
 	}
 	if strings.Contains(o.faults, "mounts") {
 		running.Go(func() { breakMounts(ctx, s, t, rand.New(rand.NewPCG(o.seed, 2))) })
 	}
-	<-ctx.Done()
+	sleep(ctx, o.length)
+	for len(t.lacks(o.faults)) > 0 && ctx.Err() == nil {
+		sleep(ctx, time.Second)
+	}
+	c.awaitEnough(ctx)
+	os.WriteFile(s.calmFile(), nil, 0o644)
+	cancel()
 	running.Wait()
 	return t, err
 }
@@ -98,8 +122,10 @@ func breakNodes(ctx context.Context, s *stage, t *tally, random *rand.Rand) erro
 }
 
 // breakMounts kills mounts, or pauses them for less or more than the term of a lease.
+// With each pause, one of those that defer changes is cut off for as long.
 func breakMounts(ctx context.Context, s *stage, t *tally, random *rand.Rand) {
-	for {
+	deferring := slices.DeleteFunc(slices.Clone(machines), func(m machine) bool { return !m.Writeback })
+	for turn := 0; ; turn++ {
 		if sleep(ctx, between(random, time.Second, 4*time.Second)); ctx.Err() != nil {
 			return
 		}
@@ -112,7 +138,11 @@ func breakMounts(ctx context.Context, s *stage, t *tally, random *rand.Rand) {
 		length := between(random, time.Second, 5*time.Second)
 		t.note("mount pause", fmt.Sprint(m.Name, " for ", length))
 		s.signalMount(m, syscall.SIGSTOP)
+		cut := deferring[turn%len(deferring)]
+		t.note("mount cut", fmt.Sprint(cut.Name, " for ", length))
+		heal := s.cutOff(cut)
 		sleep(ctx, length)
+		heal()
 		s.signalMount(m, syscall.SIGCONT)
 	}
 }

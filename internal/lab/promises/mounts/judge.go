@@ -14,6 +14,8 @@ type rule struct {
 	name       string
 	judged     int
 	violations []string
+	// mayIdle is set if it judges only failures, which a run need not have.
+	mayIdle bool
 }
 
 func (r *rule) check(held bool, format string, args ...any) bool {
@@ -47,11 +49,21 @@ func (j *judge) rule(name string) *rule {
 	return j.rules[i]
 }
 
+// ruleOfFailures is rule for one that may be idle.
+func (j *judge) ruleOfFailures(name string) *rule {
+	r := j.rule(name)
+	r.mayIdle = true
+	return r
+}
+
 // report prints a line for each rule, and writes all violations to a file.
 func (j *judge) report(file string) (broken bool) {
 	const shown = 3
 	var all []string
 	for _, r := range j.rules {
+		if r.judged == 0 && !r.mayIdle {
+			r.violations = append(r.violations, "it has judged nothing")
+		}
 		fmt.Printf("%-78s %7d judged %5d violations\n", r.name, r.judged, len(r.violations))
 		for i, violation := range r.violations {
 			if all = append(all, r.name+": "+violation+"\n"); i < shown {

@@ -5,6 +5,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -34,6 +35,47 @@ func (j *judge) keptBytes(e event) bool {
 type keptChanges struct {
 	at     moment
 	copies map[string]string // by path: the file that has its contents, or ""
+	// heard is when the last of those concerned was told, and told has the programs whose fsync has reported it.
+	heard moment
+	told  map[string]bool
+}
+
+// reportsLoss reports whether an EIO is that of some deferred changes which were not saved. Until all whom such a loss concerns have
+// heard of it, it fails removals, renames, links, and one fsync of each program. Any other call must be on one of its own paths.
+func (j *judge) reportsLoss(e event) bool {
+	call, _, _ := strings.Cut(strings.ReplaceAll(e.Error, ":", " "), " ")
+	for _, k := range j.kept[e.Machine] {
+		if k.at-clockSlack > e.End || e.Start-clockSlack > k.heard {
+			continue
+		}
+		if slices.Contains([]string{"rename", "link", "unlink", "remove", "rmdir"}, call) || k.concerns(e.Path) {
+			return true
+		}
+		if call == "fsync" && !k.told[e.Worker] {
+			k.told[e.Worker] = true
+			return true
+		}
+	}
+	return false
+}
+
+// concerns reports whether a path is that of a kept change, or lies above or below one.
+func (k keptChanges) concerns(path string) bool {
+	for lost := range k.copies {
+		if strings.HasPrefix(lost+"/", path+"/") || strings.HasPrefix(path, lost+"/") {
+			return true
+		}
+	}
+	return false
+}
+
+// timeHeard returns when the mount removed a folder's record of who has yet to hear of its loss.
+func timeHeard(folder string) moment {
+	info, err := os.Stat(folder)
+	if _, unreported := os.Stat(filepath.Join(folder, "unreported")); err != nil || unreported == nil {
+		return never
+	}
+	return momentOf(info.ModTime())
 }
 
 func readKept(home string) (all []keptChanges) {
@@ -44,7 +86,7 @@ func readKept(home string) (all []keptChanges) {
 		if err != nil || strings.HasPrefix(string(text), "Writes to an open file") { // Those were not deferred, and excuse nothing.
 			continue
 		}
-		k := keptChanges{at: momentOf(info.ModTime()), copies: map[string]string{}}
+		k := keptChanges{at: momentOf(info.ModTime()), copies: map[string]string{}, heard: timeHeard(filepath.Dir(list)), told: map[string]bool{}}
 		for line := range strings.Lines(string(text)) {
 			fields := strings.Split(strings.TrimSuffix(line, "\n"), "\t")
 			for _, field := range fields[1:] {

@@ -33,7 +33,7 @@ type workload struct {
 
 var workloads = []workload{
 	registers, order, appends, follow, daemons, locks, claims, token, writeback, sqlite, git,
-	synced, markers, moved, mapped, stopped, unlinked, fullHome, overtaken, large, beside,
+	synced, markers, moved, mapped, stopped, unlinked, fullHome, overtaken, large, beside, lapses,
 }
 
 const (
@@ -60,7 +60,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.program, "program", "", "the forkguard program")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the work")
-	flag.DurationVar(&o.length, "time", time.Minute, "how long faults go on")
+	flag.DurationVar(&o.length, "time", time.Minute, "the least time for which faults go on")
 	flag.StringVar(&o.only, "only", "", "run just these workloads, with commas between")
 	flag.StringVar(&o.faults, "faults", "nodes,mounts", "what to break: nodes, mounts, both or none")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record and the logs even if all is well")
@@ -97,9 +97,10 @@ func run(ctx context.Context, o options) (broken bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	faults, healErr := injectFaults(ctx, s, o)
+	faults, healErr := injectFaults(ctx, crew, o)
 	healed := now()
 	sleep(ctx, calm)
+	crew.awaitEnough(ctx)
 	stuck := crew.stop()
 	if ctx.Err() != nil {
 		return false, errors.New("interrupted")
@@ -117,6 +118,7 @@ func run(ctx context.Context, o options) (broken bool, err error) {
 	j := newJudge(s, healed)
 	j.rule("cluster: comes back after each fault").check(healErr == nil, "%v", healErr)
 	j.judgeProgress(crew, stuck)
+	j.judgeNeeds(crew.needs, record)
 	j.judgeFailures(record)
 	if healErr == nil {
 		if err := j.judgeWorkloads(chosen, record); err != nil {

@@ -85,7 +85,7 @@ func owner(name string) (value string, err error) {
 func judgeClaims(j *judge, record []event) {
 	var (
 		single  = j.rule("O_EXCL, mkdir, symlink, link: the one winner has the name")
-		taken   = j.rule("O_EXCL, mkdir, symlink, link: EEXIST only for a name that is taken")
+		taken   = j.ruleOfFailures("O_EXCL, mkdir, symlink, link: EEXIST only for a name that is taken")
 		watched = j.rule("watch: prints every name that was made")
 	)
 	for _, e := range where(record, func(e event) bool { return e.Op == "claim" }) {

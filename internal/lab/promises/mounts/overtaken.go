@@ -84,7 +84,11 @@ var races = []race{
 }
 
 func runRace(w *worker) {
-	r := races[int(w.serial)%len(races)]
+	next := int(w.serial)
+	if w.Machine.Writeback { // so that the two workers soon have run them all
+		next += len(races) / 2
+	}
+	r := races[next%len(races)]
 	dir := "overtaken/" + w.unique()
 	onOther := func(script string) (string, error) {
 		output, err := command(w.Dir, "", "sh", "-ec", `mkdir -p "$0"; cd "$0"; `+script, w.elsewhere(dir))

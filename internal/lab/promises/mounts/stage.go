@@ -67,6 +67,7 @@ func (s site) cluster() string         { return filepath.Join(s.Dir, "cluster") 
 func (s site) home(m machine) string   { return filepath.Join(s.cluster(), "users", m.Name) }
 func (s site) folder(m machine) string { return filepath.Join(s.Dir, "mnt", m.Name) }
 func (s site) log(name string) string  { return filepath.Join(s.Dir, "logs", name) }
+func (s site) calmFile() string        { return filepath.Join(s.Dir, "calm") }
 func (s site) stopFile() string        { return filepath.Join(s.Dir, "stop") }
 
 // forkguard runs a command on a machine's home.
@@ -136,7 +137,7 @@ func newStage(program string) (*stage, error) {
 }
 
 func (s *stage) start(chosen []workload) error {
-	users := []string{admin.Name, watcher.Name, leaver.Name, cramped.Name}
+	users := []string{admin.Name, watcher.Name, leaver.Name, cramped.Name, lapsing.Name, rival.Name}
 	for _, m := range machines {
 		users = append(users, m.Name)
 	}
@@ -162,7 +163,12 @@ func (s *stage) start(chosen []workload) error {
 // mount keeps a machine mounted until the stage closes, and enters the mount. Each start
 // has a new folder, so that no program goes from a dead mount to the next without noticing.
 func (s *stage) mount(m machine) error {
+	plugged := make(chan error, 1)
 	s.running.Go(func() {
+		if m.Writeback {
+			plugged <- s.plugIn(m)
+		}
+		close(plugged)
 		for i := 0; s.life.Err() == nil; i++ {
 			folder := fmt.Sprint(s.folder(m), ".", i)
 			os.MkdirAll(folder, 0o755)
@@ -172,6 +178,9 @@ func (s *stage) mount(m machine) error {
 			sleep(s.life, 200*time.Millisecond)
 		}
 	})
+	if err := <-plugged; err != nil {
+		return err
+	}
 	if !await(func() bool { return s.enter(m) }) {
 		return fmt.Errorf("%s did not mount", m.Name)
 	}
