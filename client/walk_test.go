@@ -116,3 +116,19 @@ func testTheNextClientOnAHomeFetchesOnlyWhatHasChanged(t *testing.T) {
 		t.Errorf("a file that was saved in between has %d bytes", size)
 	}
 }
+
+func TestProbeInCountsTheLinksOfADirectoryAboveALease(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		_, alice, bob := start(t, 1)
+		alice.apply(client.Mkdir("/top", client.Attr{}), client.Mkdir("/top/own", client.Attr{}))
+		alice.own("/top/own")
+		for links := 3; links < 6; links++ {
+			for range 3 {
+				if dir, _, err := alice.ProbeIn(alice.ctx, "/top/own", false); err != nil || dir.Links != links {
+					t.Fatalf("it has %d links, and %d are shown: %v", links, dir.Links, err)
+				}
+			}
+			bob.apply(client.Mkdir(fmt.Sprint("/top/", links), client.Attr{}))
+		}
+	})
+}

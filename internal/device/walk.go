@@ -56,8 +56,9 @@ func (ls *leaser) answerWalker(queries []format.Query) (*ReadResult, *Hold) {
 	if !h.isPartial() {
 		h.used = now
 	}
-	isRoot := len(q.Path) == 0 // Its link count is in the registry, which is not cached.
-	if isRoot || !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, ownNames) {
+	isRoot := len(q.Path) == 0                                          // Its link count is in the registry, which is not cached.
+	asksAbove := len(queries) > 1 && len(queries[1].Path) < len(h.Path) // Others may change the link count of an ancestor.
+	if isRoot || asksAbove || !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, ownNames) {
 		return nil, nil
 	}
 	if !h.current || len(h.ancestors) < len(h.Path)-1 {

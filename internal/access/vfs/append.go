@@ -218,7 +218,7 @@ func (rd *reader) baseOf(n *node) *client.File {
 // caughtUp records that n shows what a read found that began at a serial. The caller holds mu.
 func (n *node) caughtUp(began uint64) {
 	if n.missed <= began {
-		n.missed = 0
+		n.missed, n.missedWrites = 0, nil
 	}
 }
 

@@ -23,11 +23,12 @@ type merge struct {
 	newer client.Info
 	file  *client.File // reads newer
 
-	isNew          bool   // the draft is of a file that had no entry, and newer has taken its name
-	isBehind       bool   // this mount has saved the file through a sibling since the draft's base
-	isLockedInPart bool   // programs here have locked some ranges, and left others free
-	isLate         bool   // the draft is an edit that has outlived a lock: see lateedit.go
-	lateAfter      uint64 // the size of the history up to which no save makes it late
+	isNew          bool            // the draft is of a file that had no entry, and newer has taken its name
+	isBehind       bool            // this mount has saved the file through a sibling since the draft's base
+	ownWrites      []client.Extent // what it has written there under a lock
+	isLockedInPart bool            // programs here have locked some ranges, and left others free
+	isLate         bool            // the draft is an edit that has outlived a lock: see lateedit.go
+	lateAfter      uint64          // the size of the history up to which no save makes it late
 }
 
 // errOvertakenDraft says that a draft can neither replace a newer version nor be merged with it.

@@ -40,17 +40,18 @@ type node struct {
 	// The rest is guarded by the file system's mu, or by a share of that and this one: see mutex.go.
 	mu sync.Mutex
 	place
-	family        *family     // nil for a directory
-	number        uint64      // the inode number that it has shown since it was saved, or 0
-	chosen        uint64      // its key in byChosen, or 0
-	rightsChanged bool        // another machine has changed its owner or mode: see noteRights
-	info          client.Info // its ID is 0 if that is not known
-	lookups       uint64      // the kernel's references
-	changed       uint64      // the serial of the last change made here
-	missed        uint64      // the serial of a sibling's save that it has yet to catch up with, or 0
-	gone          bool        // it was removed or replaced
-	lent          *Attr       // what the kernel may have been allowed to keep: see lendAttributes
-	misses        int         // of a directory: how many of its files had to be fetched
+	family        *family         // nil for a directory
+	number        uint64          // the inode number that it has shown since it was saved, or 0
+	chosen        uint64          // its key in byChosen, or 0
+	rightsChanged bool            // another machine has changed its owner or mode: see noteRights
+	info          client.Info     // its ID is 0 if that is not known
+	lookups       uint64          // the kernel's references
+	changed       uint64          // the serial of the last change made here
+	missed        uint64          // the serial of a sibling's save that it has yet to catch up with, or 0
+	missedWrites  []client.Extent // what such saves have written under a lock
+	gone          bool            // it was removed or replaced
+	lent          *Attr           // what the kernel may have been allowed to keep: see lendAttributes
+	misses        int             // of a directory: how many of its files had to be fetched
 
 	// Of a directory in which files have been created here.
 	created      time.Time // the last of them

@@ -30,6 +30,7 @@ func (vs *versions) mergeOf(n *node, newer *client.File) *merge {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	m.lateAfter = n.lateAfter
+	m.ownWrites = slices.Clone(n.missedWrites)
 	return m
 }
 

@@ -31,7 +31,7 @@ func (m *merge) answer(ctx context.Context, q conflict.Question) (bool, error) {
 	case conflict.SameText:
 		return m.isSameText(ctx)
 	case conflict.EndIsFree:
-		return isZero(ctx, m.file, client.Extent{Start: d.kept, End: d.size})
+		return m.isEndFree(ctx)
 	case conflict.ExtendsBase:
 		if d.kept == 0 {
 			return false, nil
@@ -81,6 +81,16 @@ func readParts(ctx context.Context, e client.Extent, contents ...contentReader) 
 		parts = append(parts, part)
 	}
 	return parts, nil
+}
+
+// isEndFree reports whether no other machine has bytes where the draft has lengthened the file.
+func (m *merge) isEndFree(ctx context.Context) (bool, error) {
+	for _, e := range extentsOutside(client.Extent{Start: m.draft.kept, End: m.draft.size}, m.ownWrites) {
+		if free, err := isZero(ctx, m.file, e); !free || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // isZero reports whether a file has nothing but zeros in an extent, as far as it reaches.

@@ -287,12 +287,12 @@ func (sv *saver) noteCommitted(n *node, content *client.Content, saved outcome) 
 	if n.draft.isRewrite() {
 		sv.table.forgetOrphanedLoss(n)
 	}
-	n.dropDraft()
 	n.changed = sv.table.next()
 	n.checked = time.Now()
 	for _, sibling := range sv.table.siblings(n) {
-		sibling.missed = n.changed
+		sibling.noteMissed(n.changed, n.draft)
 	}
+	n.dropDraft()
 }
 
 // learnEnclosure comes after an entry's first save, which was at a path. Until then its directory

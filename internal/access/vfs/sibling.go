@@ -170,6 +170,16 @@ func (sv *saver) saveAfterSiblings(ctx context.Context, n *node) error {
 	return sv.saveOnce(ctx, n)
 }
 
+// noteMissed records that a sibling has saved a draft. The caller holds mu.
+func (n *node) noteMissed(serial uint64, saved *draft) {
+	n.missed = serial
+	if saved.locked && saved.positioned {
+		for _, e := range saved.written {
+			n.missedWrites = addExtent(n.missedWrites, e)
+		}
+	}
+}
+
 func (nt *nodeTable) isBehind(n *node) bool {
 	nt.mu.Lock()
 	defer nt.mu.Unlock()

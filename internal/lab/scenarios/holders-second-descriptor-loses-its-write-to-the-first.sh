@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bob opens a file before and after alice's edit, locks it, and writes through both descriptors. Nobody else saves
 # meanwhile, so both writes must be saved. CONTROL=1 leaves her edit out.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 && as alice mkdir /d || exit 2
 mount_as alice; mount_as bob

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"os"
 	"path"
 	"strings"
 	"sync"
@@ -34,7 +35,7 @@ func (c *Conn) CoveredPaths() ([]string, error) {
 		return nil, nil // Before Mount the kernel has no names.
 	}
 	<-c.mounted
-	own, err := readTable(ownTable)
+	own, err := c.ownCovers.read(c.device)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil // There is no table without /proc.
 	}
@@ -42,8 +43,40 @@ func (c *Conn) CoveredPaths() ([]string, error) {
 		return nil, err
 	}
 	elsewhere, err := c.coveredElsewhere()
-	return append(coveredIn(own, c.device), elsewhere...), err
+	return append(own, elsewhere...), err
 }
+
+// ownCovers reads this process's table, which may have thousands of other mounts. If none is a cover, it does so again only after a
+// mount has come or gone. Covers themselves also move with renames, of which the table gives no notice.
+type ownCovers struct {
+	mu      sync.Mutex
+	table   *os.File // is only polled, or nil
+	hadNone bool
+}
+
+func (o *ownCovers) read(device uint64) ([]string, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.table == nil {
+		// Package os would have its own poller take the notices.
+		fd, err := unix.Open(ownTable, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return nil, os.NewSyscallError("open", err)
+		}
+		o.table = os.NewFile(uintptr(fd), ownTable)
+	}
+	changes, err := unix.Poll([]unix.PollFd{{Fd: int32(o.table.Fd()), Events: unix.POLLPRI}}, 0)
+	if o.hadNone && changes == 0 && err == nil {
+		return nil, nil
+	}
+	mounts, err := readTable(ownTable)
+	paths := coveredIn(mounts, device)
+	o.hadNone = err == nil && len(paths) == 0
+	return paths, err
+}
+
+// mountsPerMillisecond sets the rest after a look at the table, so that a large one takes no larger share of the time.
+const mountsPerMillisecond = 10
 
 // WatchCovers calls changed with the paths that are covered in this process's namespace,
 // whenever a mount comes or goes there, until stop returns. Without /proc it never does.
@@ -56,15 +89,18 @@ func (c *Conn) WatchCovers(changed func(paths []string)) (stop func()) {
 	if err != nil {
 		return sync.OnceFunc(func() { unix.Close(table) })
 	}
-	look := func() {
-		if mounts, err := readTable(ownTable); err == nil {
+	look := func() (size int) {
+		mounts, err := readTable(ownTable)
+		if err == nil {
 			changed(coveredIn(mounts, c.device))
 		}
+		return len(mounts)
 	}
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		events := []unix.PollFd{{Fd: int32(stopped), Events: unix.POLLIN}, {Fd: int32(table), Events: unix.POLLPRI}}
-		for look(); events[0].Revents == 0; look() {
+		for size := look(); events[0].Revents == 0; size = look() {
+			unix.Poll(events[:1], size/mountsPerMillisecond)
 			unix.Poll(events, -1)
 		}
 	})

@@ -69,7 +69,7 @@ const (
 	UndoesTurn                // its old bytes would replace the work of a writer whose turn came first
 	FencedSinceBase           // some write since the base is, or may be, under a lock
 	SameText                  // the newer version is the text that was edited, and not one that has replaced it
-	EndIsFree                 // it has only zeros where the draft has lengthened the file
+	EndIsFree                 // no other machine has put bytes where the draft has lengthened the file
 	ExtendsBase               // it begins with all of the base, which is not empty
 	ExtendsCut                // it is the version that was truncated, with more at its end
 	AppendedSinceCut          // and counted appends are all that leads there

@@ -24,7 +24,12 @@ const (
 	quietAfterUpdate = 50 * time.Millisecond
 	// maxCachedEntries is how many entries are kept before all listings are dropped.
 	maxCachedEntries = 150_000
+	// maxLargeDirs bounds the directories that are remembered as too large.
+	maxLargeDirs = 1024
 )
+
+// errTooLarge says that a directory's listing is not kept, so each of its names is read by itself.
+var errTooLarge = errors.New("the directory is too large to keep")
 
 // A Snapshot answers from one verified view of the tree, for Options.Stale and
 // Options.At. A view is used until it is too old or this device makes an update,
@@ -49,11 +54,14 @@ type Snapshot struct {
 	distrustedUntil time.Duration
 	folders         map[string]*folder
 	entries         int
+	maxEntries      int // maxCachedEntries, but in tests
+	// large has the directories that do not fit, alone or beside others. To list one again would cost more than many reads of a name.
+	large map[string]bool
 }
 
 // NewSnapshot returns one that shows a view of the past, if at is set, or else views that are no older than age.
 func NewSnapshot(c *client.Client, at *client.View, age time.Duration) *Snapshot {
-	return &Snapshot{client: c, at: at, age: min(age, MaxAge), lastUpdate: c.LastUpdate()}
+	return &Snapshot{client: c, at: at, age: min(age, MaxAge), lastUpdate: c.LastUpdate(), maxEntries: maxCachedEntries, folders: map[string]*folder{}, large: map[string]bool{}}
 }
 
 // A folder is the whole listing of a directory, so it answers misses too.
@@ -185,13 +193,15 @@ func (s *Snapshot) Advance(ctx context.Context) (err error) {
 }
 
 // folderFor returns the cached listing of a directory that has the given hash,
-// or an empty place for it.
+// or an empty place for it. It returns nil if that is too large.
 func (s *Snapshot) folderFor(dir string, tree [32]byte) *folder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.folders == nil || s.entries > maxCachedEntries {
-		s.folders = map[string]*folder{}
-		s.entries = 0
+	if s.entries > s.maxEntries {
+		s.dropListings()
+	}
+	if s.large[dir] {
+		return nil
 	}
 	d := s.folders[dir]
 	if d == nil || d.tree != tree {
@@ -201,15 +211,38 @@ func (s *Snapshot) folderFor(dir string, tree [32]byte) *folder {
 	return d
 }
 
+// dropListings makes room. The caller holds mu.
+func (s *Snapshot) dropListings() {
+	if len(s.large) >= maxLargeDirs {
+		clear(s.large)
+	}
+	for dir, d := range s.folders {
+		if len(d.entries) > s.maxEntries/16 {
+			s.large[dir] = true
+		}
+	}
+	s.folders = map[string]*folder{}
+	s.entries = 0
+}
+
+// find returns the entry at a path, or nil.
+func (s *Snapshot) find(ctx context.Context, at string) (*client.Info, error) {
+	if at == "/" {
+		return &s.root, nil
+	}
+	siblings, err := s.open(ctx, path.Dir(at))
+	if err == errTooLarge {
+		info, err := s.view.Stat(ctx, at)
+		return &info, err
+	}
+	return siblings[path.Base(at)], err
+}
+
 // open returns the entries of dir, and loads what is missing on the way.
 func (s *Snapshot) open(ctx context.Context, dir string) (map[string]*client.Info, error) {
-	info := &s.root
-	if dir != "/" {
-		siblings, err := s.open(ctx, path.Dir(dir))
-		if err != nil {
-			return nil, err
-		}
-		info = siblings[path.Base(dir)]
+	info, err := s.find(ctx, dir)
+	if err != nil {
+		return nil, err
 	}
 	if info == nil {
 		return nil, client.ErrNotExist
@@ -218,6 +251,9 @@ func (s *Snapshot) open(ctx context.Context, dir string) (map[string]*client.Inf
 		return nil, client.ErrNotDir
 	}
 	d := s.folderFor(dir, info.Tree)
+	if d == nil {
+		return nil, errTooLarge
+	}
 	if err := d.loading.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -252,7 +288,7 @@ func (s *Snapshot) load(ctx context.Context, dir string, tree [32]byte) (map[str
 	return collectEntries(s.view.List(ctx, dir))
 }
 
-// listUncached is list for a directory in or above which a protection hides something.
+// listUncached is list for a directory that is too large, or in or above which a protection hides something.
 func (s *Snapshot) listUncached(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	for info, err := range s.view.List(ctx, dir) {
 		if err != nil {
@@ -280,14 +316,13 @@ func (s *Snapshot) Stat(ctx context.Context, at string, _ bool) (client.Info, er
 	if at == "/" {
 		return s.root, nil
 	}
-	entries, err := s.open(ctx, path.Dir(at))
+	found, err := s.find(ctx, at)
 	if errors.Is(err, client.ErrUnprotected) { // That may concern only a neighbour.
 		return s.view.Stat(ctx, at)
 	}
 	if err != nil {
 		return client.Info{}, err
 	}
-	found := entries[path.Base(at)]
 	if found == nil {
 		return client.Info{}, client.ErrNotExist
 	}
@@ -302,7 +337,7 @@ func (s *Snapshot) StatIn(ctx context.Context, at string, _ bool) (dir, info cli
 
 func (s *Snapshot) List(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	entries, err := s.open(ctx, dir)
-	if errors.Is(err, client.ErrUnprotected) {
+	if errors.Is(err, client.ErrUnprotected) || err == errTooLarge {
 		return s.listUncached(ctx, dir, each)
 	}
 	if err != nil {
