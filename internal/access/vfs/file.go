@@ -324,6 +324,8 @@ func (f *FS) Write(in *WriteRequest, data []byte) (uint32, syscall.Errno) {
 	})
 	if !mapped {
 		f.pages.noteWrite(in, status)
+	} else if n := f.table.node(in.Node); n != nil && status != 0 {
+		f.versions.keepPages(n, data, int64(in.Offset))
 	}
 	if cached && status != 0 {
 		f.pages.dropFailedWrite(in)
@@ -603,6 +605,7 @@ func (f *FS) Fallocate(in *AllocateRequest) syscall.Errno {
 func (f *FS) Flush(in *HandleRequest) syscall.Errno {
 	return f.serve(byDescriptor, &in.Request, func(ctx context.Context, n *node) error {
 		var saved error
+		defer f.versions.updateCopy(n)
 		defer f.table.editHandle(in.Handle, func(h *handle) {
 			h.flushed = time.Now()
 			h.closeFailed = saved != nil
@@ -618,6 +621,7 @@ func (f *FS) Flush(in *HandleRequest) syscall.Errno {
 
 func (f *FS) Fsync(in *HandleRequest) syscall.Errno {
 	return f.serve(byDescriptor, &in.Request, func(ctx context.Context, n *node) error {
+		defer f.versions.updateCopy(n)
 		f.saver.noteCallEnded(n)
 		if err := f.saver.flushOwn(ctx, n); err != nil {
 			return err
@@ -651,12 +655,16 @@ func (f *FS) Release(in *HandleRequest) {
 		f.table.removeHandle(n, in.Handle)
 		n.kernelSize.emptiers = deleteItem(n.kernelSize.emptiers, in.Handle)
 		delete(n.dropped, in.Handle)
-		save := (n.writers == 0 || unmapped) && !n.refused
+		isLast := n.writers == 0
+		save := (isLast || unmapped) && !n.refused
 		f.mu.Unlock()
 		if save {
 			if err := f.saver.save(f.life, n); err != nil {
 				f.saver.keepOrphan(n, err)
 			}
+		}
+		if isLast {
+			f.versions.finishCopy(n)
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()

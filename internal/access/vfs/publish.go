@@ -6,12 +6,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
-	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/sys/proc"
 )
 
@@ -127,25 +125,6 @@ func (vs *versions) keepIfBystander(n *node) {
 	if isBystander {
 		vs.keepCopy(n, client.ErrLockLost)
 	}
-}
-
-// keepCopy copies n's draft to the home, if that has room. The caller holds n's lock.
-func (vs *versions) keepCopy(n *node, cause error) {
-	d, home, at := n.draft, vs.TempDir, vs.table.pathOf(n)
-	if d.doomed || d.isBare() || home == "" {
-		return
-	}
-	var dir string
-	err := vs.scratch.checkRoom(d.size)
-	if err == nil {
-		dir, err = vs.keeper().KeepDraft("Writes to an open file were not saved: "+cause.Error(), at, io.NewSectionReader(draftReader{vs.life, d}, 0, d.size))
-	}
-	if err != nil {
-		writeback.DiscardKept(home, dir)
-		vs.Logger.Error("no copy of unsaved writes could be kept", "path", at, "error", err)
-		return
-	}
-	vs.Logger.Error("a copy of unsaved writes is kept", "path", at, "in", dir)
 }
 
 // An orphanedLoss is one whose handle has ended, perhaps before its program heard of it: a close may be that of a

@@ -271,6 +271,7 @@ type outcome struct {
 
 // noteCommitted makes content n's saved version, or keeps the old bytes if that is nil. The caller holds n's lock.
 func (sv *saver) noteCommitted(n *node, content *client.Content, saved outcome) {
+	sv.versions.finishCopy(n)
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	if n.gone {

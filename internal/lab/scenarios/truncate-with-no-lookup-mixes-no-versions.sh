@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Alice has written to many pages of a shared mapping, and Bob saves the file. Her truncate through /proc/self/fd
-# must return, and mix no versions. Her stores may have come after his save, so it fails: his version stays, and the pages that the kernel had handed over are kept.
+# must return, and mix no versions. Her stores may have come after his save, so it fails: his version stays, and all her stores are kept.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
@@ -22,5 +22,5 @@ memory.close()
 try: os.close(f); sys.exit("close has confirmed the stores")
 except OSError as e: assert e.errno == errno.EIO
 assert open(bob, "rb").read() == open(alice, "rb").read() == b"n" * size
-assert [set(open(copy, "rb").read()) for copy in glob.glob(home + "/unsaved/*/*-f")] == [set(b"oA")]
+assert [open(copy, "rb").read() for copy in glob.glob(home + "/unsaved/*/*-f")] == [(b"A" + b"o" * (2 * mmap.PAGESIZE - 1)) * 8]
 END
