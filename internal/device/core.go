@@ -148,6 +148,7 @@ func (d *core) halt(err error) {
 			hd.lose(h)
 		}
 	}
+	d.pipeline.earlier.tell(d.config.Logger)
 	d.failAll(err)
 	d.session.hangUp()
 	d.wakeWaiters()

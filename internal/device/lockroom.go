@@ -8,9 +8,9 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// A renewal travels behind every update that was signed before it. So a device with a lock keeps in flight
+// A renewal travels behind every update that was signed before it. So a device with a lock or an exclusive lease keeps in flight
 // only leastBytesUnderLock, and about what its link has carried in sendQueueTarget. Otherwise its own burst
-// of saves on a slow link would cost it the lock. See journal/reviews/testing-the-window.md.
+// of saves on a slow link would cost it that, and the work under it. See journal/reviews/testing-the-window.md.
 const (
 	leastBytesUnderLock = 128 << 10
 	sendQueueTarget     = format.LeaseTerm / 8
@@ -34,11 +34,11 @@ func (s *settledBytes) add(n int, now time.Time) {
 // leavesRoomForRenewal reports whether another update may go ahead of a lock's next renewal. The mutex is held.
 func (pl *pipeline) leavesRoomForRenewal() bool {
 	excess := pl.heldBytes() - leastBytesUnderLock
-	return excess < 0 || !pl.holder.hasOrTakesLock() || float64(excess) < pl.settledBytes.lately(time.Now())
+	return excess < 0 || !pl.holder.hasWorkAtStake() && !pl.spareHolder.hasWorkAtStake() || float64(excess) < pl.settledBytes.lately(time.Now())
 }
 
-func (hd *holder) hasOrTakesLock() bool {
-	isLock := func(h *Hold) bool { return h.Kind.IsLock() }
-	takesLock := func(t *acquisition) bool { return isLock(t.hold) }
-	return slices.ContainsFunc(hd.holds, isLock) || slices.ContainsFunc(hd.takes, takesLock)
+// hasWorkAtStake is false for shared leases, whose loss costs only time.
+func (hd *holder) hasWorkAtStake() bool {
+	guardsWork := func(h *Hold) bool { return h.Kind != format.SharedLease }
+	return slices.ContainsFunc(hd.holds, guardsWork) || slices.ContainsFunc(hd.takes, func(t *acquisition) bool { return guardsWork(t.hold) })
 }

@@ -19,6 +19,7 @@ func TestALocksRenewalIsNotQueuedBehindABurst(t *testing.T) {
 		"no lock":           {holds: []*Hold{{Kind: format.SharedLease}}, inFlight: 1 << 20, mayTake: true},
 		"a few saves":       {holds: []*Hold{lock}, inFlight: 100_000, mayTake: true},
 		"a slow link":       {holds: []*Hold{lock}, inFlight: 1 << 20, settled: 250_000},
+		"deferred work":     {holds: []*Hold{{Kind: format.ExclusiveLease}}, inFlight: 1 << 20},
 		"a fast link":       {holds: []*Hold{lock}, inFlight: 1 << 20, settled: 25_000_000, mayTake: true},
 		"a lock on its way": {takes: []*acquisition{{hold: lock}}, inFlight: 1 << 20},
 	} {
