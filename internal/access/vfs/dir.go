@@ -87,17 +87,21 @@ func (ns *namespace) list(ctx context.Context, dir *node) (listing, error) {
 	entry := func(name string, n *node) DirEntry {
 		return DirEntry{Name: name, Inode: n.inode(), Mode: meta.UnixMode(&n.info)}
 	}
-	for {
+	// Only a saved version can be listed again. So a large directory waits for the queue, and what is deferred after that is later than this call.
+	for hasWaited, mayWait := false, true; ; {
 		ns.mu.Lock()
 		l := listing{path: dir.path(), entries: []DirEntry{entry(".", dir), entry("..", cmp.Or(dir.parent, dir))}}
 		for _, n := range ns.table.newFilesIn(dir) {
 			l.entries = append(l.entries, entry(n.name, n))
 		}
 		ns.mu.Unlock()
-		isSaved := ns.reader.queue.IsEmpty() // Only a saved version can be listed again.
+		isSaved := hasWaited || ns.reader.queue.IsEmpty()
 		tree, left := ns.reader.savedTree(), firstNames
 		if !isSaved {
-			tree, left = ns.reader.source(), math.MaxInt
+			tree = ns.reader.source()
+		}
+		if !mayWait {
+			left = math.MaxInt
 		}
 		listed, err := ns.reader.listVisible(ctx, tree, l.path, func(info client.Info) bool {
 			if left--; left >= 0 {
@@ -105,6 +109,11 @@ func (ns *namespace) list(ctx context.Context, dir *node) (listing, error) {
 			}
 			return left >= 0
 		})
+		if left < 0 && !isSaved {
+			hasWaited = ns.reader.queue.Drain(ctx) == nil // It fails while the home is full.
+			mayWait = hasWaited
+			continue
+		}
 		if errors.Is(err, client.ErrUnprotected) {
 			l.hidden = err
 			return l, nil

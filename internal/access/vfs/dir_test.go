@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -56,5 +57,28 @@ func testListing(t *testing.T, later ...client.Change) {
 	}
 	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 		t.Errorf("it gave %d names, want %d: %q", len(got), len(want), got)
+	}
+}
+
+func TestALargeDirectoryIsListedOnlyInPartBesideDeferredChanges(t *testing.T) {
+	b := newLogBench(t)
+	var changes []client.Change
+	for i := range firstNames + 200 {
+		changes = append(changes, client.Write(fmt.Sprint("/d/", i), nil, client.Attr{}))
+	}
+	for some := range slices.Chunk(changes, 256) {
+		_, err := b.fs.client.Apply(t.Context(), some...)
+		b.check(err)
+	}
+	b.ownAgain()
+	b.deferAppend("log", "text")
+	time.AfterFunc(time.Second, func() { b.saveAll() })
+	l, err := b.fs.names.list(t.Context(), b.walk("d"))
+	if b.check(err); l.partOf == nil {
+		t.Fatalf("all %d entries were listed for the first few", len(l.entries))
+	}
+	b.check(b.fs.names.complete(t.Context(), &l))
+	if want := len(changes) + len([]string{".", "..", "log"}); len(l.entries) != want {
+		t.Errorf("it has %d entries, want %d", len(l.entries), want)
 	}
 }

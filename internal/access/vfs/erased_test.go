@@ -33,3 +33,16 @@ func TestAppendsArriveAfterTheirLogIsEmptiedAndPurged(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileIsTruncatedAfterItsOpenVersionIsPurged(t *testing.T) {
+	b := newLockBench(t)
+	b.saveAsBob("/lock", strings.Repeat("secret", 20_000))
+	in := b.openToWrite(b.file)
+	b.saveAsBob("/lock", "public text")
+	admin := b.cluster.Client("alice")
+	plan, err := admin.PlanPurge(t.Context(), "/lock")
+	b.check(err)
+	b.check(admin.Purge(t.Context(), plan))
+	b.wantOK(b.fs.SetAttr(&SetAttrRequest{Request: in.Request, Handle: in.Handle, Size: new(uint64(6))}, new(Attr)))
+	b.wantSaved(in, "/lock", "public")
+}

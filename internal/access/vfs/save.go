@@ -130,7 +130,7 @@ func (sv *saver) saveOnNewest(ctx context.Context, n *node) error {
 		if err == turns.ErrEndIsLocked {
 			err = cmp.Or(races.unlessOverdue(races.AwaitEnd(ctx)), errBehind)
 		}
-		mayHaveNewerBase := races.Lost == 0 && mayLackBase(err) && !n.isNew && n.draft != nil && n.draft.merges()
+		mayHaveNewerBase := races.Lost == 0 && mayLackBase(err) && !n.isNew && n.draft != nil && (n.draft.merges() || n.draft.isBare())
 		if err != errBehind && !mayHaveNewerBase {
 			return err
 		}

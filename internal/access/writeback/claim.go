@@ -5,6 +5,7 @@ package writeback
 import (
 	"context"
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
 )
@@ -50,12 +51,25 @@ func (q *Queue) BeforeUpdate(ctx context.Context, paths []string) (done func(), 
 	if ctx.Value(fromQueueKey{}) != nil {
 		return func() {}, nil
 	}
+	isProtected := func(at string) bool {
+		chain, _ := q.client.ChainOf(ctx, at) // If that fails, so does the update.
+		return chain != 0
+	}
+	if slices.ContainsFunc(paths, isProtected) {
+		paths = []string{"/"} // It may wait seconds for its turn, and all that was deferred meanwhile would wait behind it.
+	}
 	c := q.claim(paths)
 	if err := q.Drain(ctx); err != nil {
 		q.withdraw(c)
 		return nil, err
 	}
-	return func() { q.withdraw(c) }, nil
+	began := time.Now()
+	return func() {
+		q.withdraw(c)
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.speed.noteUpdate(time.Since(began))
+	}, nil
 }
 
 // overlap reports whether a path of one list is at, above or below a path of the other.

@@ -18,20 +18,14 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
 	"forkguard.dev/forkguard/internal/access/vfs/source"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 const (
-	// These bound the backlog, which must be saved well within a lease's term once
-	// another machine asks for the lease.
-	maxQueued      = 512
-	maxQueuedBytes = 8 << 20
-	maxBatch       = 256
+	maxBatch = 256
 	// gatherTime is the least time from one update to the next, unless somebody waits or the queue fills up. Each
 	// update holds up the mount's reads for a moment, and costs the nodes more than dozens of changes do.
 	gatherTime = 20 * time.Millisecond
-	// On a slow link the bound on bytes is what has lately been saved in backlogTime.
-	backlogTime    = 250 * time.Millisecond
-	minQueuedBytes = 128 << 10
 	// sendAttempts is how often an update is sent that the servers order as not saved.
 	sendAttempts = 3
 	// roomPoll is how often the queue looks whether a full home has room again.
@@ -77,11 +71,11 @@ type Queue struct {
 	progress chan struct{} // closed and replaced whenever tickets leave
 	serial   uint64        // of the last ticket that was added
 	overlay  overlay
-	failures int   // how often changes were not saved, or have lost their lease
-	failing  bool  // the overlay may show some of those, so it is of no use until the queue is empty
-	homeFull bool  // nothing can be saved or kept just now
-	stopping bool  // the mount is about to end, so nothing more is deferred
-	maxBytes int64 // see pace
+	failures int  // how often changes were not saved, or have lost their lease
+	failing  bool // the overlay may show some of those, so it is of no use until the queue is empty
+	homeFull bool // nothing can be saved or kept just now
+	stopping bool // the mount is about to end, so nothing more is deferred
+	speed    linkSpeed
 	claims   map[*claim]struct{}
 
 	leases      map[*client.Lease]leaseUse // since the queue was last empty
@@ -112,7 +106,7 @@ func newQueue(c *client.Client, home string, logger *slog.Logger) *Queue {
 	return &Queue{
 		client: c, log: logger, home: home,
 		wake: newSignal(), hurry: newSignal(), progress: make(chan struct{}),
-		maxBytes: minQueuedBytes, claims: map[*claim]struct{}{},
+		claims: map[*claim]struct{}{},
 		losses: NewLosses(Keeper{c, home}), leases: map[*client.Lease]leaseUse{},
 	}
 }
@@ -184,7 +178,8 @@ func (q *Queue) awaitRoom(ctx context.Context) (failures int, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	err = q.await(ctx, func() bool {
-		return len(q.tickets) < maxQueued && q.bytes < q.maxBytes && !q.isUnsettled() && !q.disk.isLong()
+		hasRoom := len(q.tickets) < max(q.speed.mostChanges(), 1) && q.bytes < q.speed.mostBytes()
+		return hasRoom && !q.isUnsettled() && !q.disk.isLong()
 	})
 	return q.failures, err
 }
@@ -199,6 +194,9 @@ func (q *Queue) add(t *Ticket, c *claim, effects []Effect, failures int) bool {
 	if q.stopping || q.homeFull || c.contested || q.failures != failures || q.isUnsettled() || slices.ContainsFunc(t.leases, ended) {
 		return false
 	}
+	if q.speed.mostChanges() == 0 {
+		return false
+	}
 	if t.concludes() && q.losses.Unheard() != nil {
 		return false // checkEarlier will refuse it.
 	}
@@ -209,7 +207,7 @@ func (q *Queue) add(t *Ticket, c *claim, effects []Effect, failures int) bool {
 	q.bytes += t.bytes()
 	q.overlay.add(t, effects)
 	q.wake.raise()
-	if len(q.tickets) >= maxBatch || q.bytes >= q.maxBytes/2 {
+	if len(q.tickets) >= maxBatch || q.bytes >= q.speed.mostBytes()/2 {
 		q.hurry.raise()
 	}
 	return true
@@ -376,7 +374,7 @@ func (q *Queue) SaveFront(ctx context.Context, size int) (nextSize int) {
 		q.remove(batch, nil)
 		return min(2*min(size, maxBatch), maxBatch)
 	case ctx.Err() != nil:
-	case errors.Is(err, client.ErrMayApply) || errors.Is(err, client.ErrTampering):
+	case errors.Is(err, client.ErrMayApply) || errors.Is(err, client.ErrTampering) || isShutOut(err):
 		q.fail(ctx, err, func(*Ticket) bool { return true })
 	case isHomeFull(err):
 		q.pauseForRoom(ctx) // There is no room to keep them either.
@@ -451,20 +449,9 @@ func (q *Queue) apply(ctx context.Context, batch []*Ticket, changes ...client.Ch
 	return saved, err
 }
 
-// pace adjusts the bound on the backlog to how long a batch has taken. A small batch
-// says little of the link, so the bound grows in steps.
-func (q *Queue) pace(batch []*Ticket, took time.Duration) {
-	var bytes int64
-	for _, t := range batch {
-		bytes += t.bytes()
-	}
-	const maxGrowth = 4
-	fitting := bytes * int64(backlogTime) / int64(max(took, backlogTime/maxGrowth))
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if took > backlogTime || fitting > q.maxBytes {
-		q.maxBytes = min(max(fitting, minQueuedBytes), maxQueuedBytes)
-	}
+// isShutOut reports whether the servers will take nothing more from this device or job, as once its token has ended.
+func isShutOut(err error) bool {
+	return errors.Is(err, client.ErrNotEnrolled) && !errors.Is(err, wire.ErrClocksDisagree)
 }
 
 // isHomeFull reports whether err comes from a full disk on this machine.

@@ -72,7 +72,13 @@ func replay(ctx context.Context, q *Queue) error {
 	if err := log.cutAt(log.size); err != nil {
 		return err
 	}
+	q.disk = log
 	applied, err := left.wasApplied(ctx, q.client)
+	if isShutOut(err) { // Nobody will ever tell, and no other device can read the log.
+		q.tickets = left.tickets
+		q.fail(ctx, fmt.Errorf("%w; %w", err, client.ErrMayApply), func(*Ticket) bool { return true })
+		return ctx.Err()
+	}
 	if err != nil {
 		return err
 	}
@@ -82,7 +88,6 @@ func replay(ctx context.Context, q *Queue) error {
 	if len(left.tickets) == 0 {
 		return log.settle(nil, true)
 	}
-	q.disk = log
 	q.tickets = left.tickets
 	q.serial = left.tickets[len(left.tickets)-1].serial
 	saving, stop := context.WithCancel(ctx)

@@ -27,7 +27,7 @@ def fsync(fd):
     try: os.fsync(fd); return True
     except OSError: return False
 save(alice + "/d/log", "first\n")
-log = os.open(alice + "/d/log", os.O_RDWR | os.O_APPEND); os.pread(log, 99, 0)
+log = os.open(alice + "/d/log", os.O_WRONLY | os.O_APPEND)
 lose_lease("/d", lambda: (os.write(log, b"lost\n"), os.close(os.dup(log))))
 if fsync(log): print("no change was lost"); sys.exit(2)
 failed = 0
