@@ -1,0 +1,13 @@
+# The copy of a dropped draft lacked stores through a mapping
+
+Date: 2027-01-10. Status: fixed.
+
+**How it showed.** It was a known issue. The file in `unsaved/` had only the pages that the kernel had handed over by then.
+
+**Cause.** The other dirty pages come only after the draft is dropped, and were refused.
+
+**Fix.** Refused pages go into a clone of the draft, and the copy is written again before `close` or `fsync` returns.
+
+**Test.** The scenario `truncate-with-no-lookup-mixes-no-versions`, which now demands every store.
+
+**Cost.** Such a draft stays until its last writer has closed the file.
