@@ -6,7 +6,7 @@ Date: 2027-01-10. Status: fixed.
 
 **Cause.** The other dirty pages come only after the draft is dropped, and were refused.
 
-**Fix.** Refused pages go into a clone of the draft, and the copy is written again before `close` or `fsync` returns.
+**Fix.** Refused pages go into a clone of the draft, and the copy is written again 0.1 s after the last, or at the last close. We first did that within `close`, but after a failed page the kernel fails `close` without asking the mount.
 
 **Test.** The scenario `truncate-with-no-lookup-mixes-no-versions`, which now demands every store.
 

@@ -5,6 +5,7 @@ package vfs
 import (
 	"io"
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/writeback"
@@ -13,12 +14,16 @@ import (
 // A draft that is dropped through no fault of its writers is copied to the home. The kernel may then still have
 // stores to a mapping, and hands those over only afterwards. So they are gathered, and the copy is made again.
 
+// pagesPause is how long after the last page that is done. Once a page has failed, the kernel fails close and msync without asking the mount.
+const pagesPause = 100 * time.Millisecond
+
 // A keptCopy is such a draft, while further pages may come. It is guarded by its node's lock.
 type keptCopy struct {
 	draft    *draft
 	cause    error
 	folder   string
 	hasGrown bool // since the folder was written
+	timer    *time.Timer
 }
 
 // keepCopy copies n's draft to the home, if that has room. The caller holds n's lock.
@@ -36,7 +41,7 @@ func (vs *versions) keepCopy(n *node, cause error) {
 		return
 	}
 	if clone, err := d.layOver(vs.life, d.base, 0); err == nil { // If the home has no room for that, it has none for another copy.
-		n.kept.Store(&keptCopy{draft: clone, cause: cause, folder: folder})
+		n.kept = &keptCopy{draft: clone, cause: cause, folder: folder}
 	}
 }
 
@@ -59,7 +64,7 @@ func (vs *versions) writeCopy(n *node, d *draft, cause error) (folder string) {
 // keepPages comes after a mapping's pages were refused. The caller holds no lock.
 func (vs *versions) keepPages(n *node, data []byte, offset int64) {
 	_ = n.with(vs.life, func() error { // fails only if the mount has ended
-		c := n.kept.Load()
+		c := n.kept
 		if c == nil {
 			return nil
 		}
@@ -72,24 +77,22 @@ func (vs *versions) keepPages(n *node, data []byte, offset int64) {
 			}
 		}
 		c.hasGrown = true
+		if c.timer == nil {
+			c.timer = time.AfterFunc(pagesPause, func() {
+				_ = n.with(vs.life, func() error { // fails only if the mount has ended
+					vs.rewriteCopy(n)
+					return nil
+				})
+			})
+		}
+		c.timer.Reset(pagesPause)
 		return nil
 	})
 }
 
-// updateCopy comes before a close or an fsync returns, by when the kernel has handed over all dirty pages. The caller holds no lock.
-func (vs *versions) updateCopy(n *node) {
-	if n.kept.Load() == nil {
-		return
-	}
-	_ = n.with(vs.life, func() error { // fails only if the mount has ended
-		vs.rewriteCopy(n)
-		return nil
-	})
-}
-
-// rewriteCopy is updateCopy for a caller who holds n's lock.
+// rewriteCopy brings the copy up to date. The caller holds n's lock.
 func (vs *versions) rewriteCopy(n *node) {
-	c := n.kept.Load()
+	c := n.kept
 	if c == nil || !c.hasGrown {
 		return
 	}
@@ -102,7 +105,8 @@ func (vs *versions) rewriteCopy(n *node) {
 // finishCopy comes when no further page can belong to it. The caller holds n's lock.
 func (vs *versions) finishCopy(n *node) {
 	vs.rewriteCopy(n)
-	if c := n.kept.Swap(nil); c != nil {
-		c.draft.discard()
+	if n.kept != nil {
+		n.kept.draft.discard()
+		n.kept = nil
 	}
 }

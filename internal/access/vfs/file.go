@@ -605,7 +605,6 @@ func (f *FS) Fallocate(in *AllocateRequest) syscall.Errno {
 func (f *FS) Flush(in *HandleRequest) syscall.Errno {
 	return f.serve(byDescriptor, &in.Request, func(ctx context.Context, n *node) error {
 		var saved error
-		defer f.versions.updateCopy(n)
 		defer f.table.editHandle(in.Handle, func(h *handle) {
 			h.flushed = time.Now()
 			h.closeFailed = saved != nil
@@ -621,7 +620,6 @@ func (f *FS) Flush(in *HandleRequest) syscall.Errno {
 
 func (f *FS) Fsync(in *HandleRequest) syscall.Errno {
 	return f.serve(byDescriptor, &in.Request, func(ctx context.Context, n *node) error {
-		defer f.versions.updateCopy(n)
 		f.saver.noteCallEnded(n)
 		if err := f.saver.flushOwn(ctx, n); err != nil {
 			return err

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -33,11 +32,11 @@ type node struct {
 	// lock is held to use draft's bytes, and to change or move the entry.
 	lock mutex
 	// These are guarded by lock.
-	synchronous bool                     // the save under way is for a write with O_SYNC, and may not be deferred
-	inDoubt     error                    // why nobody can tell whether the draft was saved, so that it must not be again
-	splitsCall  bool                     // the save under way may fall between two parts of an append
-	endLock     *client.Lock             // is held until that append is saved whole: see parts.go
-	kept        atomic.Pointer[keptCopy] // whether there is one can be asked without the lock
+	synchronous bool         // the save under way is for a write with O_SYNC, and may not be deferred
+	inDoubt     error        // why nobody can tell whether the draft was saved, so that it must not be again
+	splitsCall  bool         // the save under way may fall between two parts of an append
+	endLock     *client.Lock // is held until that append is saved whole: see parts.go
+	kept        *keptCopy    // see copy.go
 
 	// The rest is guarded by the file system's mu, or by a share of that and this one: see mutex.go.
 	mu sync.Mutex

@@ -6,7 +6,7 @@
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 mount_as alice; mount_as bob
 timeout -s KILL 60 python3 - $T/alice/f $T/bob/f $C/users/alice <<'END' || exit 1
-import errno, glob, mmap, os, sys
+import errno, glob, mmap, os, sys, time
 alice, bob, home = sys.argv[1:]
 def put(text):
     with open(bob, "wb") as f: f.write(text)
@@ -22,5 +22,8 @@ memory.close()
 try: os.close(f); sys.exit("close has confirmed the stores")
 except OSError as e: assert e.errno == errno.EIO
 assert open(bob, "rb").read() == open(alice, "rb").read() == b"n" * size
-assert [open(copy, "rb").read() for copy in glob.glob(home + "/unsaved/*/*-f")] == [(b"A" + b"o" * (2 * mmap.PAGESIZE - 1)) * 8]
+def copies():
+    try: return [open(copy, "rb").read() for copy in glob.glob(home + "/unsaved/*/*-f")]
+    except FileNotFoundError: return None
+while copies() != [(b"A" + b"o" * (2 * mmap.PAGESIZE - 1)) * 8]: time.sleep(.05) # The last pages join it just after the close.
 END
