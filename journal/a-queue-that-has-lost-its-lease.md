@@ -29,4 +29,4 @@ A holder can still lose its lease if its link or its disk stalls for a term, or 
 
 ## What it cost
 
-COSTS
+Not measured yet.

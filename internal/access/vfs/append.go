@@ -129,8 +129,8 @@ func (vs *versions) meetNewest(ctx context.Context, n *node, p conflict.Purpose)
 	began := vs.table.serial
 	vs.mu.Unlock()
 	newest, err := vs.reader.newest(ctx, n)
-	vs.reader.snapshot.Expire() // Nothing that is read afterwards may be older.
 	if meta.IsMissing(err) {
+		vs.reader.snapshot.Expire()
 		return nil // Either n is new, or relocate has proved that it is gone.
 	}
 	if err != nil {
@@ -160,6 +160,8 @@ func (vs *versions) moveOnto(ctx context.Context, n *node, p conflict.Purpose, n
 			return err
 		}
 	}
+	// Nothing that is read afterwards may be older. A draft that replaces the version shows none of it, and has no time to take a new view.
+	vs.reader.snapshot.Expire()
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	oldSize := n.info.Size

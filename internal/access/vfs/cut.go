@@ -19,6 +19,8 @@ type cut struct {
 	stands bool
 	// fencedSince is set once the history has shown a later write that is, or may be, under a fence.
 	fencedSince bool
+	// unfencedTo is a size of the history up to which it has shown none. So a save that has lost a race reads only what is new.
+	unfencedTo uint64
 	// writesFollow is a size of the history that is known to be older than all writes after it.
 	writesFollow uint64
 }

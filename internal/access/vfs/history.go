@@ -53,7 +53,7 @@ func (h history) findFencedWrite(ctx context.Context, d *draft, newest *client.I
 		}
 		wasShown := v.Epoch != laterEpoch // One that its own epoch replaced never was.
 		laterEpoch = v.Epoch
-		reachedCut = v.Epoch <= d.cut.of.Epoch || wasShown && v.Info.Tree == d.cut.of.Tree
+		reachedCut = v.Epoch <= max(d.cut.of.Epoch, d.cut.unfencedTo) || wasShown && v.Info.Tree == d.cut.of.Tree
 		tookItsName := d.cut.of.ID != newest.ID && (v.Action == "rename" || v.Action == "link")
 		isKnownToHolder := d.locked && v.Epoch <= d.cut.writesFollow // The lock has shown it before any write.
 		isFenced = !reachedCut && (v.Locked && v.Action == "write" || tookItsName && !isKnownToHolder)
@@ -65,6 +65,9 @@ func (h history) findFencedWrite(ctx context.Context, d *draft, newest *client.I
 	// A path's history ends at a rename. What was written before that may have been under a lock.
 	wasRenamed := !reachedCut && d.cut.of.ID == newest.ID
 	d.cut.fencedSince = isFenced || wasRenamed
+	if !d.cut.fencedSince && !d.locked { // What a holder is known to have seen can change.
+		d.cut.unfencedTo = newest.Epoch
+	}
 	return nil
 }
 

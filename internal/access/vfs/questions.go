@@ -136,13 +136,17 @@ func (m *merge) undoesEarlierTurn(ctx context.Context) (bool, error) {
 	if d.follows == undated {
 		return true, nil
 	}
+	hasLock := len(d.holders)+len(d.employers) > 0
+	if d.replaces != nil && d.replaces.Epoch >= d.follows && !hasLock {
+		return false, nil // An earlier attempt has seen all that can have come first.
+	}
 	var cameFirst bool
 	err := m.client.Log(m.path).EachOfFile(ctx, func(v client.Version) bool {
 		isBase := v.Info.Tree == base.Tree
 		cameFirst = !isBase && v.Epoch <= d.follows
 		return !isBase && !cameFirst
 	})
-	if err != nil || cameFirst || len(d.holders)+len(d.employers) == 0 {
+	if err != nil || cameFirst || !hasLock {
 		return cameFirst, err
 	}
 	return m.mayBeFencedSince(ctx, &base)

@@ -70,7 +70,7 @@ func (c *contest) lockIfDue() *client.Lock {
 	f := c.fs
 	n := c.node
 	f.mu.Lock()
-	races := n.draft != nil && (n.draft.merges() || c.Lost > 0) && n.info.ID != 0 && !n.gone
+	races := n.draft != nil && (n.draft.merges() || c.Lost > 0 || n.family.hasRaced) && n.info.ID != 0 && !n.gone
 	// A first try at a file can cost the turn's holder only one race, so it needs no look.
 	due := races && (c.Lost > 0 || n.family.hasRaced && time.Since(n.family.turnWasFree) >= turns.Interval)
 	n.family.hasRaced = n.family.hasRaced || races

@@ -103,3 +103,23 @@ func TestATurnThatIsNeverGivenUpStopsNoAppend(t *testing.T) {
 	b.write(in, "line;")
 	b.wantSaved(in, "/lock", "first;line;")
 }
+
+// Were each attempt slower than the last, a busy writer would soon win every race.
+func TestARewriteThatLosesRacesReadsTheHistoryOnlyOnce(t *testing.T) {
+	b := newLockBench(t)
+	var out Opened
+	b.wantOK(b.fs.Open(&OpenRequest{Request: Request{Node: b.file.id}, Flags: syscall.O_WRONLY | syscall.O_TRUNC}, &out))
+	in := &WriteRequest{Request: Request{Node: b.file.id}, Handle: out.Handle}
+	b.write(in, "alice")
+	var calls []uint64 // by each attempt
+	b.fs.client.OrderUpdates(beforeUpdate(func() {
+		calls = append(calls, b.fs.client.Stats().RoundTrips.Load())
+		for i := 0; i < 10 && len(calls) < 12; i++ {
+			b.saveAsBob("/lock", "bob")
+		}
+	}))
+	b.wantSaved(in, "/lock", "alice")
+	if early, late := calls[5]-calls[4], calls[11]-calls[10]; late > early+5 {
+		t.Errorf("the fifth attempt took %d round trips, and the eleventh %d", early, late)
+	}
+}
