@@ -33,6 +33,8 @@ type draft struct {
 	interim bool
 	// isPart says that this is one of several amendments, and that the edit sees to the keys: see dismissInParts.
 	isPart bool
+	// lacksPast says that this device could not hand on some secrets from before a break.
+	lacksPast bool
 	// evenIfSame has the amendment made although it changes nothing.
 	evenIfSame bool
 	// fences are the serial numbers of the holds that it rests on.
@@ -124,6 +126,10 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 		if err := c.keys.shareKeys(ctx, d); err != nil {
 			return device.Draft{}, nil, err
 		}
+	}
+	if d.lacksPast {
+		c.log.Warn(`this device cannot read some history from before a directory was made private, nor pass its keys on: ` +
+			`run "forkguard rekey" on an administrator's device that can, and then "forkguard root claim" here`)
 	}
 	edits := d.edits()
 	if !d.evenIfSame && bytes.Equal(codec.Encode(edits), codec.Encode(new(format.Edits))) {

@@ -176,6 +176,11 @@ func (o *carryOver) restoreRules(ctx context.Context, c *Client, acceptLost bool
 		if isThere && o.restoreRule(&known, dir.Tree == format.Hash{}) {
 			continue
 		}
+		for i := range o.before.Rules {
+			if r := &o.Rules[i]; o.branch.IsExposed(r, &known) {
+				r.Writers = format.UserSet{}
+			}
+		}
 		wasCutOff := !isThere && int(known.ID) >= len(o.branch.Common.Rules) // along with its directory
 		if o.usurped && !wasCutOff {
 			return because(ErrInvalid, "%s has amended this history, and rule %d cannot be set again there: have the servers show a history from before that",

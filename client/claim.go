@@ -289,7 +289,7 @@ func (r *Root) recoverKeys(ctx context.Context, on *Client) error {
 	}
 	request := newRootRequest(p, p.Charter, nil)
 	request.body.Recipient = rootkey.Holder{User: p.Users[me.User].Name, Device: *me}
-	request.body.Escrows = missingEscrows(amendments, known)
+	request.body.Escrows = missingEscrows(p, amendments, known)
 	isAnswered := false
 	for _, back := range r.keys.Signed {
 		isAnswered = isAnswered || back.body.IsTried && back.body.Recipient.Device.Key == me.Key
@@ -365,19 +365,20 @@ func (r *Root) secretsAtHand(ctx context.Context, on *Client, p *state.Policy, a
 }
 
 // missingEscrows returns the root keys' escrows of the secrets that are not known. The newest come first, as those lead to the others.
-func missingEscrows(amendments []format.Amendment, known secret.Set) (escrows []rootkey.Escrow) {
+func missingEscrows(p *state.Policy, amendments []format.Amendment, known secret.Set) (escrows []rootkey.Escrow) {
+	isListed := map[string]bool{} // a secret from before a break is in escrow many times, and always alike
 	for _, a := range slices.Backward(amendments) {
 		if a.Delivery == nil {
 			continue
 		}
-		missing := map[format.KeyID]format.Hash{}
-		for _, key := range a.Keys {
-			if _, isKnown := known[key.Check]; !isKnown {
-				missing[key.ID] = key.Check
-			}
-		}
 		for _, wrapped := range a.Delivery.Escrow {
-			if check, isMissing := missing[wrapped.Key]; isMissing && rootkey.IsRecipient(wrapped) {
+			if int(wrapped.Key) >= len(p.Keys) || !rootkey.IsRecipient(wrapped) {
+				continue
+			}
+			check := p.Keys[wrapped.Key].Check
+			name := string(check[:]) + string(wrapped.Wrapped)
+			if _, isKnown := known[check]; !isKnown && !isListed[name] {
+				isListed[name] = true
 				escrows = append(escrows, rootkey.Escrow{Check: check, Wrapped: wrapped})
 			}
 		}

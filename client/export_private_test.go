@@ -10,8 +10,8 @@ import (
 
 // BeginPrivate is MakePrivate that is killed once the directory has its readers.
 func (c *Client) BeginPrivate(ctx context.Context, rule Rule) error {
+	step := privateStep{client: c, dir: rule.Path}
 	for {
-		step := privateStep{client: c, dir: rule.Path}
 		err := c.changeRule(ctx, rule.Path, func(r *Rule, _ bool) error { *r = rule; return nil }, step.put)
 		if err != nil || step.next != again {
 			return err
@@ -59,4 +59,17 @@ func (c *Client) Decryptable(ctx context.Context) (keys []format.KeyID, err erro
 		}
 	}
 	return keys, nil
+}
+
+// AddKeyWithoutThePast adds a root key as earlier releases did, which put only the new secrets in escrow.
+func (r *Root) AddKeyWithoutThePast(ctx context.Context, key RootKey) error {
+	return r.client.editAsAdmin(ctx, "add", "root key", func(d *draft) error {
+		h, set := r.charter(d), d.before.Charter.CurrentRoots()
+		key.public.Name = "new"
+		h.Roots = append(h.Roots, format.RootSet{Keys: append(slices.Clone(set.Keys), key.public), Threshold: set.Threshold})
+		d.isPart, d.rotate = true, true
+		err := r.client.keys.shareKeys(ctx, d)
+		d.escrow = slices.DeleteFunc(d.escrow, func(g format.Grant) bool { return int(g.Key) < len(d.before.Keys) })
+		return err
+	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -41,7 +42,7 @@ func IsJob(dir string) bool {
 }
 
 // NewJob returns the home, inside dir, of a job that works under a token, and makes it if it is not there.
-// It asks no server. Logs show the name that the job had then.
+// If dir is that home already, it returns dir. It asks no server. Logs show the name that the job had then.
 //
 // The home does not hold the token, so each process calls NewJob before it opens the job like any device.
 // Otherwise the client can only give and compare notes. A job has succeeded only once [Client.Confirm] or [Client.Close] has.
@@ -53,7 +54,11 @@ func NewJob(dir, token, name string) (string, error) {
 	if !format.IsTokenName(name) {
 		return "", fail("create", "job", because(ErrInvalid, "a job's name is up to %d bytes of printable text", format.MaxTokenName))
 	}
-	dir = filepath.Join(dir, "jobs", t.grant.ID().String())
+	if s, err := home.Dir(dir).Settings(); err != nil || !IsJob(dir) {
+		dir = filepath.Join(dir, "jobs", t.grant.ID().String())
+	} else if !bytes.Equal(s.Grant, codec.Encode(&t.grant)) {
+		return "", fail("create", "job", because(ErrInvalid, "%s is the home of a job under another token: give no token to get its note", dir))
+	}
 	key := format.NewPrivateKey(secret.New())
 	identity := Request{User: "job", Device: "job", key: key.Public()}
 	settings := &home.Settings{Identity: codec.Encode(codec.Func(identity.identity)), Grant: codec.Encode(&t.grant), Job: name}

@@ -44,16 +44,24 @@ func (d *draft) appointedFor(zone *format.Rule) (appointed []*format.Device) {
 	return appointed
 }
 
-// grantThePast grants the secrets that lead to all of a zone's from before its break.
-func (d *draft) grantThePast(known secret.Set, zone *format.Rule, to []*format.Device) error {
+// handOnThePast grants new administrators the secrets that lead to all of a zone's from before its break.
+// When all keys are replaced, as after a change of the root keys, those go into escrow again too: no new secret leads to them.
+func (d *draft) handOnThePast(known secret.Set, zone *format.Rule, appointed []*format.Device) error {
 	past := d.before.Keys[:chainStart(zone)]
 	ends := secret.Set{}
 	ends.Add(known.Follow(past, zone.ID)...)
 	for _, key := range past {
-		if s, isEnd := ends[key.Check]; isEnd && key.Zone == zone.ID {
-			if err := d.grant(s, key.ID, to); err != nil {
-				return err
-			}
+		s, isKnown := known[key.Check]
+		_, isEnd := ends[key.Check]
+		d.lacksPast = d.lacksPast || key.Zone == zone.ID && !isKnown
+		if key.Zone != zone.ID || !isEnd {
+			continue
+		}
+		if d.rotate {
+			d.escrow = append(d.escrow, escrowToRoots(s, key.ID, d.Charter)...)
+		}
+		if err := d.grant(s, key.ID, appointed); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -40,11 +40,6 @@ type keyring struct {
 // lacksZone reports whether err says that a path leads into a zone whose keys are not for this device or job.
 func lacksZone(err error) bool { return isNoReader(err) || err == errKeysNowShared }
 
-// mayRead reports whether a device is owed the keys of a zone.
-func mayRead(p *state.Policy, zone *format.Rule, d *format.Device) bool {
-	return !d.Revoked && (p.Administers(d.ID) || p.Contains(zone.Readers, d.User))
-}
-
 func newKeyring(dir home.Dir, d *device.Device, key format.PrivateKey) *keyring {
 	return &keyring{
 		home: dir, device: d, identity: secret.NewIdentity(key), grantsPerRequest: grantsPerRequest, editsPerPart: editsPerPart,
@@ -161,10 +156,6 @@ func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.ZoneKey
 		return nil, errNotReader // only administrators are still granted its keys
 	}
 	return nil, fmt.Errorf("this device lacks key %d, which it is owed: %w", key.ID, errNotGranted)
-}
-
-func isReader(p *state.Policy, zone format.RuleID, id format.DeviceID) bool {
-	return int(id) < len(p.Devices) && p.Rules[zone].Readers != nil && mayRead(p, &p.Rules[zone], &p.Devices[id])
 }
 
 // isWithheld reports whether a key is from before a break, and no present entry needs it. Only administrators are still granted it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -68,10 +69,23 @@ func (c *Client) IsOwnNote(text string) bool {
 
 // compared records the outcome of a comparison, and returns it as callers should see it.
 func (c *Client) compared(note string, verdict Verdict, err error) (Verdict, error) {
+	if verdict == Consistent && err == nil && c.isBlankOfAStranger(note) {
+		return Unproven, fail("compare", "", errBlankNote)
+	}
 	if err == nil || errors.As(err, new(*Alarm)) {
 		c.recordComparison(note, verdict)
 	}
 	return verdict, fail("compare", "", err)
+}
+
+var errBlankNote = fmt.Errorf("%w: its author has seen nothing of the history, so it fits every side of a fork: "+
+	"ask for the note of the home that did the work", verify.ErrBadNote)
+
+// isBlankOfAStranger reports whether a note has seen nothing, and is no enrolled device's. Any folder gives such a one under a token.
+func (c *Client) isBlankOfAStranger(text string) bool {
+	note, err := device.ParseNote(text)
+	p := c.device.KnownPolicy()
+	return err == nil && note.Head.Size() <= 1 && note.Author != c.key.Public() && (p == nil || deviceWithKey(p, note.Author) == nil)
 }
 
 // maxComparisons is how many devices' verdicts are remembered.

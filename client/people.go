@@ -385,7 +385,7 @@ func (c *Client) AddToGroupIf(ctx context.Context, check func(*Policy) error, gr
 // through it gets a new key, and new tags for its new names. For administrators.
 func (c *Client) RemoveFromGroup(ctx context.Context, group string, users ...string) error {
 	const op = "remove from group"
-	var zones []format.RuleID
+	var zones []format.Path
 	err := c.editAsAdmin(ctx, op, group, func(d *draft) error {
 		id, err := d.group(group)
 		if err != nil {
@@ -401,7 +401,7 @@ func (c *Client) RemoveFromGroup(ctx context.Context, group string, users ...str
 		zones = nil
 		for _, r := range d.Rules {
 			if r.Readers != nil && slices.Contains(r.Readers.Groups, id) {
-				zones = append(zones, r.ID)
+				zones = append(zones, r.Path)
 			}
 		}
 		return nil

@@ -14,20 +14,23 @@ import (
 )
 
 // A HiddenPast says who can still decrypt what a private directory held before it was private. Besides Readers, those
-// are its own readers' present devices, all administrators, and any device or token that has ever had the keys of Zones.
+// are its own readers' present devices, all administrators, and any token that has had its keys or those of Zones.
 type HiddenPast struct {
 	// Zones are the directories above whose keys it has had, outermost first. Later devices and tokens get none of their past from that time either.
 	Zones []string
-	// Readers are the users who read one of Zones now, and not the private directory.
+	// Readers have had those keys, its own or those of a zone inside it, and do not read it now. Leavers are among them.
+	// Each is a user or, if the user still reads it, a "user/device" that does not.
 	Readers []string
+	// HadKeys says that it, or a directory in it, had keys of its own already. Their later readers can read that part of the past.
+	HadKeys bool
 }
 
 // MakePrivate is [Client.ChangeRule] that can give readers of its own to a directory which has, or has had, files. It then hides the
 // directory's past as [Client.HidePast] does. It returns nil if there was nothing to hide. Others go on working meanwhile.
 // If it is interrupted, repeat it. A file in the directory must have no hard link outside. For administrators.
 func (c *Client) MakePrivate(ctx context.Context, dir string, change func(rule *Rule, exists bool) error) (*HiddenPast, error) {
+	step := privateStep{client: c, dir: dir}
 	for {
-		step := privateStep{client: c, dir: dir}
 		err := c.changeRule(ctx, dir, change, step.put)
 		switch {
 		case errors.Is(err, errUnfinished) && step.next == afterOtherBreaks:
@@ -38,7 +41,7 @@ func (c *Client) MakePrivate(ctx context.Context, dir string, change func(rule *
 		case err != nil:
 			return nil, err
 		default:
-			return c.finishHiding(ctx, dir, step.zones)
+			return c.finishHiding(ctx, dir, step.past)
 		}
 	}
 }
@@ -52,7 +55,7 @@ func (c *Client) HidePast(ctx context.Context, dir string) (*HiddenPast, error) 
 	if err := c.finishBreaks(ctx); err != nil {
 		return nil, fail(op, dir, err)
 	}
-	var zones history.OuterZones
+	var past history.Past
 	err := c.editAsAdmin(ctx, op, dir, func(d *draft) error {
 		at, err := c.keys.locate(ctx, d.before, dir)
 		if err != nil {
@@ -61,19 +64,22 @@ func (c *Client) HidePast(ctx context.Context, dir string) (*HiddenPast, error) 
 		if rule := d.ruleAt(at.tags); rule == nil || rule.Readers == nil || rule.ID == 0 {
 			return because(ErrInvalid, "it has no readers of its own: giving it some hides its past too")
 		}
-		if zones, err = history.OuterZonesOf(ctx, taskClient{c}, d.before, dir, at.tags); err != nil {
+		if past, err = history.PastOf(ctx, taskClient{c}, d.before, dir, at.tags); err != nil {
 			return err
 		}
-		return d.breakZones(zones)
+		return d.breakZones(past.Outer)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return c.finishHiding(ctx, dir, zones)
+	if len(past.Outer) == 0 {
+		return nil, nil
+	}
+	return c.finishHiding(ctx, dir, past)
 }
 
 // breakZones gives those that are open a break.
-func (d *draft) breakZones(zones history.OuterZones) error {
+func (d *draft) breakZones(zones []history.OuterZone) error {
 	for _, zone := range zones {
 		switch {
 		case !zone.IsOpen:
@@ -88,16 +94,17 @@ func (d *draft) breakZones(zones history.OuterZones) error {
 	return nil
 }
 
-// finishHiding follows the amendment that began to hide a directory's past in some zones. If there are none, an interrupted call may have.
-func (c *Client) finishHiding(ctx context.Context, dir string, zones history.OuterZones) (*HiddenPast, error) {
+// finishHiding follows the amendment that began to hide a directory's past. If that is empty, an interrupted call may have.
+func (c *Client) finishHiding(ctx context.Context, dir string, past history.Past) (*HiddenPast, error) {
 	p := c.device.KnownPolicy()
 	at, err := c.keys.locate(ctx, p, dir)
 	if err != nil || len(at.tags) == 0 || len(p.Zone(at.tags).Path) < len(at.tags) {
 		return nil, fail("set rule", dir, err)
 	}
 	isUnfinished := slices.ContainsFunc(p.Rules, func(r format.Rule) bool { return r.IsUnfinished() && at.tags.Within(r.Path) })
-	if len(zones) == 0 && isUnfinished {
-		zones, err = history.OuterZonesOf(ctx, taskClient{c}, p, dir, at.tags)
+	if past.IsEmpty() && isUnfinished {
+		past, err = history.PastOf(ctx, taskClient{c}, p, dir, at.tags)
+		past.UnderOwnKeys = past.UnderOwnKeys && !p.Zone(at.tags).InheritsTags()
 	}
 	if err == nil && isUnfinished {
 		err = c.finishBreaks(ctx)
@@ -105,35 +112,44 @@ func (c *Client) finishHiding(ctx context.Context, dir string, zones history.Out
 	if err != nil {
 		return nil, fail("hide the past of", dir, fmt.Errorf("it has its readers, but that is not finished until it is repeated: %w", err))
 	}
-	if len(zones) == 0 {
+	if past.IsEmpty() {
 		return nil, nil
 	}
-	return hiddenPast(c.device.KnownPolicy(), dir, at.tags, zones), c.hideNewNames(ctx, "set rule", dir, p.Zone(at.tags).ID)
+	hidden, err := c.hiddenPast(ctx, dir, at.tags, past)
+	return hidden, fail("name the former readers of", dir, err)
 }
 
-func hiddenPast(p *state.Policy, dir string, tags format.Path, zones history.OuterZones) *HiddenPast {
+func (c *Client) hiddenPast(ctx context.Context, dir string, tags format.Path, past history.Past) (*HiddenPast, error) {
+	p := c.device.KnownPolicy()
+	amendments, err := c.device.LocalAmendments(ctx, p)
+	if err != nil {
+		return nil, err
+	}
 	names, _ := split(dir) // it has been located
 	own, hidden := p.Zone(tags), new(HiddenPast)
-	for _, zone := range zones {
+	devices := map[format.DeviceID]bool{}
+	for _, zone := range past.Outer {
 		outer := &p.Rules[zone.ID]
 		hidden.Zones = append(hidden.Zones, "/"+strings.Join(names[:len(outer.Path)], "/"))
-		for i := range p.Devices {
-			if d := &p.Devices[i]; mayRead(p, outer, d) && !mayRead(p, own, d) {
-				hidden.Readers = append(hidden.Readers, p.Users[d.User].Name)
-			}
+		maps.Copy(devices, everReaders(amendments, zone.ID, chainStart(outer)))
+	}
+	for _, r := range p.Rules {
+		if r.Readers != nil && r.Path.Within(tags) && (r.ID != own.ID || past.UnderOwnKeys) {
+			hidden.HadKeys = hidden.HadKeys || !r.Removed
+			maps.Copy(devices, everReaders(amendments, r.ID, format.KeyID(len(p.Keys))))
 		}
 	}
-	slices.Sort(hidden.Readers)
-	hidden.Readers = slices.Compact(hidden.Readers)
-	return hidden
+	hidden.Readers = namesBeyond(p, devices, audienceOf(p, own))
+	return hidden, nil
 }
 
 // A privateStep is one amendment of MakePrivate.
 type privateStep struct {
-	client *Client
-	dir    string
-	zones  history.OuterZones
-	next   nextStep
+	client      *Client
+	dir         string
+	past        history.Past
+	next        nextStep
+	hasMadeRule bool // in an earlier step
 }
 
 type nextStep int
@@ -147,7 +163,13 @@ const (
 
 // put is draft.putRule that also sees to the directory's entries and to its past.
 func (s *privateStep) put(ctx context.Context, d *draft, next format.Rule, protected bool) error {
-	s.zones, s.next = nil, lastStep
+	err := s.putRule(ctx, d, next, protected)
+	d.dropLostReaders(next.Path, s.hasMadeRule)
+	return err
+}
+
+func (s *privateStep) putRule(ctx context.Context, d *draft, next format.Rule, protected bool) error {
+	s.past, s.next = history.Past{}, lastStep
 	old := d.ruleAt(next.Path)
 	becomesPrivate := next.Readers != nil && !next.Readers.Everyone && (old == nil || old.Readers == nil || old.Readers.Everyone)
 	if !becomesPrivate || len(next.Path) == 0 {
@@ -180,7 +202,7 @@ func (s *privateStep) put(ctx context.Context, d *draft, next format.Rule, prote
 		}
 	}
 	if old == nil { // No hard link can be made across a rule, so the next step's check holds for good.
-		s.next = again
+		s.next, s.hasMadeRule = again, true
 		next.Readers = nil
 		return d.putRule(next, false)
 	}
@@ -197,13 +219,13 @@ func (s *privateStep) putAndHide(ctx context.Context, d *draft, next format.Rule
 
 // hide has the zones get a break that need one. A directory inherits its tags by that of the zone above, which so needs one in any case.
 func (s *privateStep) hide(ctx context.Context, d *draft, dir format.Path, inherits bool) (err error) {
-	if s.zones, err = history.OuterZonesOf(ctx, taskClient{s.client}, d.before, s.dir, dir); err != nil {
+	if s.past, err = history.PastOf(ctx, taskClient{s.client}, d.before, s.dir, dir); err != nil {
 		return err
 	}
 	if above := d.before.Zone(dir).ID; inherits {
-		s.zones = append(slices.DeleteFunc(s.zones, func(z history.OuterZone) bool { return z.ID == above }), history.OuterZone{ID: above, IsOpen: true})
+		s.past.Outer = append(slices.DeleteFunc(s.past.Outer, func(z history.OuterZone) bool { return z.ID == above }), history.OuterZone{ID: above, IsOpen: true})
 	}
-	err = d.breakZones(s.zones)
+	err = d.breakZones(s.past.Outer)
 	if err == errUnfinished {
 		s.next = afterOtherBreaks
 	}

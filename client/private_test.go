@@ -135,7 +135,7 @@ func testADirectoryThatHasFilesIsMadePrivate(t *testing.T) {
 	want := alice.describe(old, "/")
 
 	hidden := alice.makePrivate("/keys", "alice", "bob")
-	if !reflect.DeepEqual(hidden, &client.HiddenPast{Zones: who("/"), Readers: who("carol")}) {
+	if !reflect.DeepEqual(hidden, &client.HiddenPast{Zones: who("/"), Readers: who("carol"), HadKeys: true}) {
 		t.Errorf("it says %+v", hidden)
 	}
 	if again := alice.makePrivate("/keys", "alice", "bob"); again != nil {

@@ -84,12 +84,12 @@ func (c *Client) checkNothingIsOpen(ctx context.Context, next *Client) error {
 	if err != nil {
 		return err
 	}
-	common := len(branch.Common.Rules)
-	for _, known := range branch.Known.Rules[common:] {
-		governing := p.Rule(known.Path)
-		isLost := !known.Removed && (known.Readers != nil || known.Chain > 0) && verify.LacksRule(p, &known)
-		hasNewRule := int(governing.ID) >= common && len(governing.Path) == len(known.Path)
-		if !isLost || hasNewRule || len(namesOf(p, &governing.Writers)) == 0 {
+	amendments, err := next.device.Amendments(ctx, p)
+	if err != nil {
+		return err
+	}
+	for _, known := range branch.Known.Rules {
+		if !branch.LeavesOpen(&known, amendments) {
 			continue
 		}
 		reading, err := next.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: known.Path}}})
@@ -101,7 +101,7 @@ func (c *Client) checkNothingIsOpen(ctx context.Context, next *Client) error {
 		}
 		name, err := next.spell(ctx, p, known.Path)
 		return cmp.Or(err, fmt.Errorf("%w: %q has lost its readers or its protection, "+
-			"and an administrator must first set its rule again, or leave it with no writers", ErrNoResume, name))
+			"and an administrator must first set its rule again, or leave it and the rules inside with no writers", ErrNoResume, name))
 	}
 	return nil
 }

@@ -29,8 +29,9 @@ const (
 
 var errBreakChanged = errors.New("another administrator has finished the break, or removed its rule")
 
-// finishBreaks finishes all that are unfinished.
+// finishBreaks finishes all that are unfinished, and gives their zones new tags.
 func (c *Client) finishBreaks(ctx context.Context) error {
+	var dirs []format.Path
 	for {
 		p, err := c.freshPolicy(ctx)
 		if err != nil {
@@ -38,7 +39,7 @@ func (c *Client) finishBreaks(ctx context.Context) error {
 		}
 		unfinished := slices.DeleteFunc(slices.Clone(p.Rules), func(r format.Rule) bool { return !r.IsUnfinished() })
 		if len(unfinished) == 0 {
-			return nil
+			return c.hideNewNames(ctx, "hide", "new names", dirs...)
 		}
 		if !isAdministrator(p, c.key.Public()) {
 			return errNotAdministrator
@@ -46,6 +47,9 @@ func (c *Client) finishBreaks(ctx context.Context) error {
 		for i := range unfinished {
 			if err := c.reencryptZone(ctx, p, &unfinished[i]); err != nil && err != errBreakChanged {
 				return err
+			}
+			if unfinished[i].ID != 0 {
+				dirs = append(dirs, unfinished[i].Path)
 			}
 		}
 		err = c.editAsAdmin(ctx, "finish", "private directory", func(d *draft) error {
@@ -116,7 +120,11 @@ func (k *keyring) entryKeys(ctx context.Context, p *state.Policy, zone *format.R
 
 // everyKey returns the keys of a zone, but for those that a stolen key has kept back. It returns nil if that leaves none.
 func (k *keyring) everyKey(ctx context.Context, p *state.Policy, zone format.RuleID) (*secret.Zone, error) {
-	known, err := k.allSecrets(ctx, newDraft(p), zone)
+	isInUse := func(key *format.ZoneKey) bool {
+		isFormer := func(r format.Rule) bool { return r.IsUnfinished() && r.Break.Former == key.ID }
+		return key.ID >= chainStart(&p.Rules[zone]) || slices.ContainsFunc(p.Rules, isFormer)
+	}
+	known, err := k.allSecrets(ctx, newDraft(p), zone, isInUse)
 	if err != nil {
 		return nil, err
 	}

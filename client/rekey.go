@@ -42,11 +42,15 @@ func (k *keyring) shareKeys(ctx context.Context, d *draft) error {
 // and whether any has lost that right. The past of a zone whose rule was removed stays
 // in snapshots and in the history, so administrators are owed its keys for ever.
 func (d *draft) readersOf(zone *format.Rule) (readers, gained []*format.Device, lost bool) {
-	existed := int(zone.ID) < len(d.before.Rules)
+	var earlier audience
+	if int(zone.ID) < len(d.before.Rules) && d.before.Rules[zone.ID].Readers != nil {
+		earlier = audienceOf(d.before, &d.before.Rules[zone.ID])
+	}
+	later := d.audienceOf(zone)
 	for i := range d.Devices {
 		device := &d.Devices[i]
-		was := existed && isReader(d.before, zone.ID, device.ID)
-		is := mayRead(&d.Policy, zone, device)
+		was := earlier != nil && i < len(d.before.Devices) && earlier.has(d.before, &d.before.Devices[i])
+		is := later.has(&d.Policy, device)
 		if zone.Removed {
 			is = d.Administers(device.ID)
 			was = is && d.before.Administers(device.ID)
@@ -75,14 +79,15 @@ func (k *keyring) shareKey(ctx context.Context, d *draft, zone *format.Rule) err
 	if err := d.checkNewReaders(zone, gained); err != nil {
 		return err
 	}
-	known, err := k.allSecrets(ctx, d, zone.ID)
+	// The next key leads to none from before a break, so the lack of those must hold up no revocation.
+	known, err := k.allSecrets(ctx, d, zone.ID, func(key *format.ZoneKey) bool { return key.ID >= chainStart(zone) })
 	if zone.Removed && errors.Is(err, errNotGranted) {
 		return nil // earlier versions granted such keys to nobody, so this device may never have had them
 	}
 	if err != nil {
 		return err
 	}
-	if err := d.grantThePast(known, zone, appointed); err != nil {
+	if err := d.handOnThePast(known, zone, appointed); err != nil {
 		return err
 	}
 	ends := known.Follow(d.before.Keys[chainStart(zone):], zone.ID)
@@ -99,13 +104,13 @@ func (k *keyring) shareKey(ctx context.Context, d *draft, zone *format.Rule) err
 }
 
 // allSecrets returns every secret of a zone that this device can get. It fails if it
-// lacks one that the servers may be withholding.
-func (k *keyring) allSecrets(ctx context.Context, d *draft, zone format.RuleID) (secret.Set, error) {
+// lacks one that is needed, and that the servers may be withholding.
+func (k *keyring) allSecrets(ctx context.Context, d *draft, zone format.RuleID, isNeeded func(*format.ZoneKey) bool) (secret.Set, error) {
 	p := d.before
 	known := secret.Set{}
 	isMissing := func(key format.ZoneKey) bool {
 		_, isKnown := known[key.Check]
-		return key.Zone == zone && !isKnown
+		return key.Zone == zone && !isKnown && isNeeded(&key)
 	}
 	isComplete := func() bool { return hasAllKeys(known, p, zone) }
 	k.openAll(known, k.home.Grants(), p, zone)

@@ -25,25 +25,32 @@ var (
 	errTooManyNames = fmt.Errorf("it has more than %d different new names", format.MaxKeptNames)
 )
 
-// hideNewNames follows a change that may have taken readers from some zones, or an interrupted one that is being repeated.
-func (c *Client) hideNewNames(ctx context.Context, op, subject string, zones ...format.RuleID) error {
-	for _, zone := range zones {
-		if p := c.device.KnownPolicy(); !needsRetag(p, &p.Rules[zone]) {
+// hideNewNames gives new tags to the zones at or below some directories that need them. It follows
+// a change that may have taken readers from those, or an interrupted one that is being repeated.
+func (c *Client) hideNewNames(ctx context.Context, op, subject string, dirs ...format.Path) error {
+	p, isAny := c.device.KnownPolicy(), false
+	for i := range p.Rules {
+		zone := &p.Rules[i]
+		if !slices.ContainsFunc(dirs, zone.Path.Within) || !needsRetag(p, zone) {
 			continue
 		}
-		err := c.retag(ctx, zone)
+		err := c.retag(ctx, zone.ID)
+		isAny = isAny || err == nil
 		if errors.Is(err, errTooManyNames) || errors.Is(err, errTooBusy) {
-			c.log.Warn("former readers of a directory can still test guesses of its new names", "rule", zone, "error", err)
+			c.log.Warn("former readers of a directory can still test guesses of its new names", "rule", zone.ID, "error", err)
 		} else if err != nil {
 			return fail(op, subject, fmt.Errorf("that is done, but former readers can still test guesses of a directory's new names: %w", err))
 		}
 	}
-	return nil
+	if !isAny {
+		return nil
+	}
+	return fail(op, subject, c.device.OutlastKeys(ctx))
 }
 
-// needsRetag reports whether somebody may have the key of a zone's tags, and not its newest secret.
+// needsRetag reports whether somebody may have the key of a zone's tags, and not its newest secret. An unfinished break comes first.
 func needsRetag(p *state.Policy, zone *format.Rule) bool {
-	if zone.ID == 0 || zone.Removed || zone.Readers == nil || p.Charter == nil {
+	if zone.ID == 0 || zone.Removed || zone.Readers == nil || p.Charter == nil || zone.IsUnfinished() {
 		return false
 	}
 	newest := p.NewestKey(zone.ID).ID
@@ -83,6 +90,7 @@ func (c *Client) retag(ctx context.Context, id format.RuleID) error {
 		}
 		retag.Kept = slices.Sorted(maps.Keys(list.marks))
 		d.Retags = append(slices.Clip(d.Retags), retag)
+		d.interim = true // hideNewNames waits once for all zones
 		return nil
 	}
 	for { // If the tree has changed meanwhile, only the directories that differ are listed again.

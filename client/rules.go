@@ -40,7 +40,7 @@ type Rule struct {
 }
 
 // SetRule gives a directory a rule, or replaces the one it has. Only an empty
-// directory can become a zone or protected, or cease to be a zone, but see [Client.MakePrivate]. If someone is
+// directory can become a zone or protected, or cease to be private, but see [Client.MakePrivate]. If someone is
 // no longer a reader, the zone gets a new key, its new names get tags that they cannot work out, and they are no longer a writer
 // anywhere in it. For administrators.
 func (c *Client) SetRule(ctx context.Context, rule Rule) error {
@@ -55,15 +55,17 @@ func (c *Client) SetRule(ctx context.Context, rule Rule) error {
 // from: if another administrator gets in first, change is called again. It must not call c.
 func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *Rule, exists bool) error) error {
 	return c.changeRule(ctx, dir, change, func(_ context.Context, d *draft, next format.Rule, protected bool) error {
-		return d.putRule(next, protected)
+		err := d.putRule(next, protected)
+		d.dropLostReaders(next.Path, false)
+		return err
 	})
 }
 
 // changeRule has put enter the changed rule into the draft.
 func (c *Client) changeRule(ctx context.Context, dir string, change func(*Rule, bool) error, put func(context.Context, *draft, format.Rule, bool) error) error {
-	var lost []format.RuleID
+	var zones []format.Path // the directory's, if it has readers of its own
 	err := c.editAsAdmin(ctx, "set rule", dir, func(d *draft) error {
-		lost = nil
+		zones = nil
 		at, err := c.keys.locate(ctx, d.before, dir)
 		if err != nil {
 			return err
@@ -99,33 +101,36 @@ func (c *Client) changeRule(ctx context.Context, dir string, change func(*Rule, 
 		if err := put(ctx, d, next, rule.Protected); err != nil {
 			return err
 		}
-		if old != nil && !old.Removed && d.before.Rules[old.ID].Readers != nil {
-			d.dropLostReaders(old)
-			isRepeat := len(changed(d.before.Rules, d.Rules)) == 0
-			if _, _, hasLost := d.readersOf(old); hasLost || isRepeat {
-				lost = append(lost, old.ID)
-			}
+		if next.Readers != nil {
+			zones = append(zones, next.Path)
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return c.hideNewNames(ctx, "set rule", dir, lost...)
+	return c.hideNewNames(ctx, "set rule", dir, zones...)
 }
 
-// dropLostReaders takes whoever no longer reads a zone out of the writers of every rule in it.
-// Without the keys they could still destroy entries, and sign for a protected directory.
-func (d *draft) dropLostReaders(zone *format.Rule) {
+// dropLostReaders takes whoever no longer reads a directory out of the writers of its rule, unless that is new, and of every rule
+// inside. Without the keys they could still destroy entries, and sign for a protected directory.
+func (d *draft) dropLostReaders(dir format.Path, isNewRule bool) {
 	p := d.before
+	isOwn := func(r format.Rule) bool { return !r.Removed && slices.Equal(r.Path, dir) }
+	at := slices.IndexFunc(d.Rules, isOwn)
+	if at < 0 || d.Rules[at].Readers == nil {
+		return
+	}
+	zone := &d.Rules[at]
+	isNewRule = isNewRule || len(p.Rule(dir).Path) < len(dir)
 	reads := func(u format.User) bool { return u.Admin || p.Contains(zone.Readers, u.ID) }
 	lost := slices.DeleteFunc(slices.Clone(p.Users), func(u format.User) bool {
-		return reads(u) || !p.Contains(p.Rules[zone.ID].Readers, u.ID)
+		return reads(u) || !p.Contains(p.Zone(dir).Readers, u.ID)
 	})
 	for i := range d.Rules {
 		r := &d.Rules[i]
 		stillWrites := func(u format.User) bool { return p.Contains(&r.Writers, u.ID) }
-		if r.Removed || p.Zone(r.Path).ID != zone.ID || !slices.ContainsFunc(lost, stillWrites) {
+		if r.Removed || !r.Path.Within(dir) || r == zone && isNewRule || !slices.ContainsFunc(lost, stillWrites) {
 			continue
 		}
 		if r.Writers.Everyone {
@@ -152,7 +157,9 @@ func (d *draft) putRule(next format.Rule, protected bool) error {
 		return because(ErrInvalid, "the root cannot be scratch")
 	}
 	sameKind := old != nil && (old.Readers == nil) == (next.Readers == nil) && (old.Chain > 0) == protected
-	if sameKind && (next.Scratch || !old.Scratch) {
+	// Apply takes a new rule only for an empty directory, and its new keys open nothing of the past.
+	isOpened := sameKind && len(next.Path) > 0 && next.Readers != nil && next.Readers.Everyone && !old.Readers.Everyone
+	if sameKind && !isOpened && (next.Scratch || !old.Scratch) {
 		old.Writers, old.Readers = next.Writers, next.Readers
 		old.Scratch = next.Scratch
 		return nil

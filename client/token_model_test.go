@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -72,6 +73,10 @@ func mixKeyChangesAndJobs(t *testing.T, rng *rand.Rand) {
 				}
 				bob.ok(makers)
 				job.reads(dir+"/f", saved[dir])
+				if bob.MayWrite(bob.ctx, dir+"/f") != nil { // he has been out of a directory above
+					job.is(job.try(client.Unlink(dir+"/f")), client.ErrPermission)
+					alice.ok(alice.rule(dir, who("alice", "bob"), who("alice", "bob"), false))
+				}
 				saved[dir] = fmt.Sprint(step, i)
 				job.apply(job.file(dir+"/f", saved[dir]))
 			}
@@ -94,6 +99,7 @@ func mixZonesAndJobs(t *testing.T, rng *rand.Rand) {
 	named := []string{"/out", "/out/way/named"}
 	dirs := []string{"/out", "/out/a", "/out/b", "/out/way", "/out/way/named", "/out/way/named/c"}
 	isZone := map[string]bool{"/out": true, "/out/a": true}
+	isOpen := maps.Clone(isZone)
 	alice.ok(alice.AddToGroup(alice.ctx, "team", "alice"))
 	alice.mkzone("/out", everybody...)
 	alice.mkzone("/out/a", everybody...)
@@ -106,7 +112,7 @@ func mixZonesAndJobs(t *testing.T, rng *rand.Rand) {
 	for step := range 8 {
 		dir := dirs[rng.IntN(len(dirs))]
 		readers := [][]string{who("alice", "bob"), who("@team"), who("alice")}[rng.IntN(3)]
-		if isZone[dir] && rng.IntN(3) == 0 { // A directory with files cannot become a zone for everyone.
+		if isZone[dir] && rng.IntN(3) == 0 && isOpen[dir] { // A directory with files cannot become a zone for everyone.
 			readers = everybody
 		}
 		switch choice := rng.IntN(8); {
@@ -124,7 +130,7 @@ func mixZonesAndJobs(t *testing.T, rng *rand.Rand) {
 		default:
 			alice.makePrivate(dir, readers...)
 			alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: dir, Readers: readers, Writers: readers}))
-			isZone[dir] = true
+			isZone[dir], isOpen[dir] = true, slices.Equal(readers, everybody)
 		}
 
 		fresh := bob.job(token)
@@ -145,6 +151,10 @@ func mixZonesAndJobs(t *testing.T, rng *rand.Rand) {
 				}
 				bob.ok(makers)
 				job.reads(file, text)
+				if bob.MayWrite(bob.ctx, file) != nil { // he has been out of a directory above
+					job.is(job.try(client.Unlink(file)), client.ErrPermission)
+					alice.ok(alice.ChangeRule(alice.ctx, zone, func(r *client.Rule, _ bool) error { r.Writers = r.Readers; return nil }))
+				}
 				job.apply(job.file(file, text))
 			}
 		}

@@ -41,11 +41,19 @@ func (a *app) sayHiddenPast(dir string, hidden *client.HiddenPast) {
 	if hidden == nil {
 		return
 	}
-	dir, zone := printable(dir), printable(strings.Join(hidden.Zones, " and "))
-	a.say("Devices and tokens that are added from now on, but for administrators', can read nothing of what %s held before it was private, nor what the rest of %s held then.", dir, zone)
-	a.say("What %s has held until now can still be read by its readers and the administrators, by any device or token that has ever had the keys of %s,", dir, zone)
+	dir, keys := printable(dir), "its keys"
+	if len(hidden.Zones) > 0 {
+		zones := printable(strings.Join(hidden.Zones, " and "))
+		keys = "the keys of " + zones
+		a.say("Devices and tokens that are added from now on, but for administrators', can read nothing of what %s held under the keys of %s, nor what the rest of %[2]s held then.", dir, zones)
+	}
+	if hidden.HadKeys {
+		keys = "keys to any of it"
+		a.say("What %s, or a directory in it, has held under keys of its own stays readable for whoever becomes a reader there.", dir)
+	}
+	a.say("What %s has held until now can still be read by its readers and the administrators, by any device or token that has ever had %s,", dir, keys)
 	if len(hidden.Readers) == 0 {
-		a.say("and by no other present user.")
+		a.say("and so by no other user.")
 		return
 	}
 	a.say("and so by: %s. Replace any secret that they must not have.", printable(strings.Join(hidden.Readers, ", ")))

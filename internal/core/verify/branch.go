@@ -324,6 +324,36 @@ func (b *Branch) HoldsGroup(s *format.UserSet, p *state.Policy, id format.GroupI
 	return s.Everyone || known != nil && slices.Contains(s.Groups, known.ID)
 }
 
+// LeavesOpen reports whether the branch, which has these amendments, takes saves in a directory that Known has as private or
+// protected, and has lost that. It does not if the directory's readers or protection were taken away there on purpose.
+func (b *Branch) LeavesOpen(known *format.Rule, amendments []format.Amendment) bool {
+	p := b.Current
+	if known.Removed || known.Readers == nil && known.Chain == 0 || !LacksRule(p, known) {
+		return false
+	}
+	if int(known.ID) < len(b.Common.Rules) && !LacksRule(b.Common, known) {
+		return false
+	}
+	// Whoever gives writers to a directory that was guarded, or was left with none, has decided.
+	isGuard := func(r format.Rule) bool {
+		isRestored := (r.Readers != nil || known.Readers == nil) && (r.Chain > 0 || known.Chain == 0)
+		return slices.Equal(r.Path, known.Path) && !r.Removed && (isRestored || isNobody(&r.Writers))
+	}
+	wasGuarded := slices.ContainsFunc(amendments[b.Common.Number+1:], func(a format.Amendment) bool { return slices.ContainsFunc(a.Rules, isGuard) })
+	if !isNobody(&p.Rule(known.Path).Writers) {
+		return !wasGuarded
+	}
+	return slices.ContainsFunc(p.Rules, func(r format.Rule) bool { return b.IsExposed(&r, known) && !isNobody(&r.Writers) })
+}
+
+// IsExposed reports whether a rule of the branch is inside a directory that has lost its readers, and has more than that had.
+func (b *Branch) IsExposed(r, lost *format.Rule) bool {
+	isInside := !r.Removed && len(r.Path) > len(lost.Path) && r.Path.Within(lost.Path)
+	return isInside && lost.Readers != nil && len(b.outsiders(b.Current, b.Current.Zone(r.Path).Readers, lost.Readers)) > 0
+}
+
+func isNobody(s *format.UserSet) bool { return !s.Everyone && len(s.Users) == 0 && len(s.Groups) == 0 }
+
 // LacksRule reports whether p has no rule for the same directory as one of Known, or
 // one without its readers or its protection.
 func LacksRule(p *state.Policy, known *format.Rule) bool {

@@ -12,10 +12,16 @@ import (
 	"forkguard.dev/forkguard/internal/task"
 )
 
-// OuterZones are those of the zones around a directory under whose keys it may have held anything, outermost first.
-type OuterZones []OuterZone
+// A Past says under which keys a directory may have held anything.
+type Past struct {
+	Outer        []OuterZone // outermost first
+	UnderOwnKeys bool
+}
 
-// An OuterZone is one of those.
+// IsEmpty reports whether the directory has never held anything.
+func (p Past) IsEmpty() bool { return len(p.Outer) == 0 && !p.UnderOwnKeys }
+
+// An OuterZone is a zone around the directory.
 type OuterZone struct {
 	ID format.RuleID
 	// IsOpen says that some of that is not behind a break yet, so the zone's new readers would get it.
@@ -30,21 +36,26 @@ type pastSearch struct {
 	seen   map[string]bool                // paths
 }
 
-// OuterZonesOf searches the past of the directory at a path, and of those that were moved there. What it cannot know counts as held.
-func OuterZonesOf(ctx context.Context, c Client, p *state.Policy, dir string, tags format.Path) (zones OuterZones, _ error) {
+// PastOf searches the past of the directory at a path, and of those that were moved there. What it cannot know counts as held.
+func PastOf(ctx context.Context, c Client, p *state.Policy, dir string, tags format.Path) (past Past, _ error) {
 	s := &pastSearch{c, p, map[format.RuleID]format.KeyID{}, map[string]bool{}}
 	err := s.search(ctx, dir)
 	isUnknown := errors.Is(err, fault.ErrLostHistory) || err == errUnnamed || fault.IsUnknowable(err)
 	if err != nil && !isUnknown {
-		return nil, err
+		return past, err
 	}
 	for depth := range tags {
 		zone := p.Zone(tags[:depth])
 		if key, hasHeld := s.newest[zone.ID]; len(zone.Path) == depth && (hasHeld || isUnknown) {
-			zones = append(zones, OuterZone{zone.ID, isUnknown || zone.Break == nil || key >= zone.Break.Since})
+			past.Outer = append(past.Outer, OuterZone{zone.ID, isUnknown || zone.Break == nil || key >= zone.Break.Since})
 		}
 	}
-	return zones, nil
+	for _, zone := range p.Rules {
+		if _, hasHeld := s.newest[zone.ID]; zone.Readers != nil && slices.Equal(zone.Path, tags) && (hasHeld || isUnknown) {
+			past.UnderOwnKeys = true
+		}
+	}
+	return past, nil
 }
 
 var errUnnamed = errors.New("a former path has no name")
