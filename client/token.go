@@ -380,7 +380,7 @@ func (c *Client) listedTokens(ctx context.Context, users []format.User) (grants 
 
 // RevokeToken ends the token of a user that has an ID. An empty name stands for this device's user, and
 // only an administrator may name another. It does not take back the keys that the token holds.
-// It returns once no job can answer from its cache, which takes a few seconds if anybody has a lease.
+// It returns once no job can answer from its cache, which takes two or three seconds.
 func (c *Client) RevokeToken(ctx context.Context, user, id string) error {
 	raw, err := hex.DecodeString(id)
 	if err != nil || len(raw) != len(format.TokenID{}) {
@@ -395,7 +395,7 @@ func (c *Client) RevokeToken(ctx context.Context, user, id string) error {
 		err = because(ErrNotExist, "the user has no token %s", id)
 	}
 	if err == nil {
-		if err = c.device.AwaitLeaseExpiry(ctx); err != nil {
+		if err = c.device.OutlastKeys(ctx); err != nil {
 			err = fmt.Errorf("it is revoked, but its jobs may still be reading their caches: %w", err)
 		}
 	}
