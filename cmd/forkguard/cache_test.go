@@ -114,6 +114,22 @@ func TestGoUploadsAgainWhatWasEvicted(t *testing.T) {
 touch -d '2 hours ago' c/users/bob/go-cache/*/*; build bob; build carol`, "12\n0\n0\n")
 }
 
+func TestGoDoesNotPutBackWhatItOnlyFetched(t *testing.T) {
+	skip.Slow(t)
+	s := newCacheShell(t, "--nodes 1")
+	s.prints(goModule+goBuild+`alice rule set /cache --writers alice,bob; build alice; build bob; bob rm -r /cache/cache-entries
+touch -d '2 hours ago' c/users/bob/go-cache/*/*; build bob; build carol; build bob`, "12\n0\n0\n12\n12\n")
+}
+
+func TestGoUsesNoLocalEntryOnceItsDeviceIsRevoked(t *testing.T) {
+	skip.Slow(t)
+	s := newCacheShell(t, "--nodes 1")
+	s.prints(goModule+goBuild+"build bob; build carol; alice revoke carol >&2", "12\n0\n")
+	if got := s.exits(1, goBuild+"build carol", "revoked"); got != "12\n" {
+		t.Errorf("%q packages were compiled", got)
+	}
+}
+
 func TestGoGoesOnWithoutServers(t *testing.T) {
 	skip.Slow(t)
 	s := newCacheShell(t, "--nodes 1")

@@ -49,7 +49,8 @@ func checkCachePath(dir string) error {
 // withCache makes a job of what do does with the cache in dir.
 func (a *app) withCache(dir string, stale time.Duration, promises *buildcache.Promises, do func(context.Context, *buildcache.Store) error) job {
 	return func(ctx context.Context, c *client.Client) error {
-		store := buildcache.Open(ctx, c, dir, buildcache.Options{Patience: a.timeout, Warn: a.warnOfCache, KeepsCopies: a.brief, Stale: stale, Promises: promises})
+		store := buildcache.Open(ctx, c, dir, buildcache.Options{Patience: a.timeout, Warn: a.warnOfCache, KeepsCopies: a.brief, Stale: stale, Promises: promises,
+			Before: a.awaitMount})
 		err := do(ctx, store)
 		a.offline = store.Silent()
 		return errors.Join(err, store.Close())

@@ -113,13 +113,16 @@ func (a *app) runGoPart(ctx context.Context, flag string, in io.Reader, out io.W
 
 // serveGoBackend returns nil, and is then started again, if its host has ended or it has given way.
 func (a *app) serveGoBackend(cmd *cobra.Command, dir string, disk gocache.Disk) error {
-	ctx, giveWay := context.WithCancel(cmd.Context())
+	wanted, giveWay := context.WithCancel(cmd.Context())
 	defer giveWay()
 	a.brief = true
 	a.giveWay = giveWay
 	// The local folder keeps an entry for days after it has been replaced, so a fresher lookup would gain nothing.
 	serve := func(holding context.Context, c *client.Client) error {
 		return a.withCache(dir, buildcache.MaxStale, nil, func(_ context.Context, store *buildcache.Store) error {
+			ctx, stop := context.WithCancel(holding) // which has the fences of the home's locks
+			defer stop()
+			defer context.AfterFunc(wanted, stop)()
 			var checking sync.WaitGroup
 			checking.Go(func() { store.Writable(ctx) }) // which warns if PATH is no cache
 			gocache.ServeBackend(ctx, a.stdin, a.stdout, disk, store)
@@ -128,7 +131,7 @@ func (a *app) serveGoBackend(cmd *cobra.Command, dir string, disk gocache.Disk) 
 		})(holding, c)
 	}
 	err := a.stayWithClient(cmd, serve)
-	if ctx.Err() != nil && cmd.Context().Err() == nil {
+	if wanted.Err() != nil && cmd.Context().Err() == nil {
 		time.Sleep(4 * askEvery) // for the other to take the home
 	}
 	if errors.Is(err, cmdproxy.ErrHostGone) {

@@ -98,7 +98,13 @@ func (b *breaker) run(ctx context.Context, patience time.Duration, request func(
 		giveUp()
 	})()
 
-	err := request(limited, p)
+	var err error
+	if b.Before != nil {
+		err = b.Before(limited)
+	}
+	if err == nil {
+		err = request(limited, p)
+	}
 	switch {
 	case ctx.Err() != nil && !errors.Is(err, client.ErrTampering): // the caller has gone
 		return err

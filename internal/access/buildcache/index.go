@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,6 +37,7 @@ const (
 type index struct {
 	breaker *breaker
 	client  *client.Client
+	access  *access
 	dir     string
 	stale   time.Duration // see Options
 	running sync.WaitGroup
@@ -70,6 +72,11 @@ type listing struct {
 
 func (x *index) open(ctx context.Context, name string) (*client.File, error) {
 	if info := x.listed(name); info != nil && !x.client.InDoubt() {
+		if x.stale > 0 { // or else a lease answers for that
+			if err := x.access.check(ctx); err != nil {
+				return nil, err
+			}
+		}
 		return x.client.OpenInfo(*info), nil
 	}
 	began := time.Now()
@@ -98,12 +105,17 @@ func (x *index) listed(name string) *client.Info {
 	return nil
 }
 
-// forget follows a change by this store, which its next lookup must show. A lease sees to that by itself.
+// forget follows a change by this device, which the next lookup must show. A lease sees to that by itself.
 func (x *index) forget(name string) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if l := x.listing; l != nil && l.guarantee == mayBeOld && x.goesOn(l, mayBeOld) {
+	switch l := x.listing; {
+	case l == nil || l.guarantee != mayBeOld:
+	case path.Dir(name) == x.dir && x.goesOn(l, mayBeOld):
 		l.entries[path.Base(name)] = nil
+	case strings.HasPrefix(x.dir+"/", name+"/"):
+		l.stop()
+		x.listing = nil
 	}
 }
 

@@ -20,6 +20,11 @@ const indexedEntries = 1000
 
 // readAllFromAfar fills the cache with empty entries, and has Carol read each once.
 func (c cache) readAllFromAfar(stale time.Duration) *buildcache.Store {
+	store, _ := c.readAllAsCarol(stale)
+	return store
+}
+
+func (c cache) readAllAsCarol(stale time.Duration) (*buildcache.Store, *client.Client) {
 	ctx := c.Context()
 	var entries []client.Change
 	for i := range indexedEntries {
@@ -33,7 +38,28 @@ func (c cache) readAllFromAfar(stale time.Duration) *buildcache.Store {
 	for i := range indexedEntries - 1 {
 		c.ok(store.Get(ctx, fmt.Sprint(i), discard))
 	}
-	return store
+	return store, carol
+}
+
+func TestAnOldListingShowsItsOwnDevicesRemovals(t *testing.T) {
+	c := newCache(t, 1, 1<<30)
+	c.ok(c.Client("alice").SetRule(t.Context(), client.Rule{Path: "/cache", Readers: []string{client.Everyone}, Writers: []string{"bob", "carol"}, Scratch: true}))
+	store, carol := c.readAllAsCarol(buildcache.MaxStale)
+	for _, removal := range []struct{ path, key string }{{"/cache/cache-entries/1", "1"}, {"/cache/cache-entries", "2"}} {
+		c.ok(carol.ApplyInParts(t.Context(), client.RemoveAll(removal.path)))
+		if err := store.Get(t.Context(), removal.key, discard); !errors.Is(err, client.ErrNotExist) {
+			t.Errorf("after the removal of %s, an entry gave %v", removal.path, err)
+		}
+	}
+}
+
+func TestAnOldListingGivesNothingToAFormerReader(t *testing.T) {
+	c := newCache(t, 1, 1<<30)
+	store := c.readAllFromAfar(buildcache.MaxStale)
+	c.ok(c.Client("alice").SetRule(t.Context(), client.Rule{Path: "/cache", Readers: []string{"bob"}, Writers: []string{"bob"}, Scratch: true}))
+	if err := store.Get(t.Context(), "1", discard); !errors.Is(err, client.ErrPermission) {
+		t.Errorf("an entry gave %v", err)
+	}
 }
 
 func TestAListingGivesHitsButNoMisses(t *testing.T) {
@@ -52,8 +78,8 @@ func TestAListingGivesHitsButNoMisses(t *testing.T) {
 		t.Errorf("an entry that it deleted gave %v", err)
 	}
 
-	c.Stop(0)
-	defer c.Restart(0)
+	// One that it has never asked for is a hit too, with no lookup.
+	c.expect(200, "DELETE", fmt.Sprint(bob, "/", indexedEntries-1), "", nil)
 	c.ok(store.Get(t.Context(), fmt.Sprint(indexedEntries-1), discard))
 }
 

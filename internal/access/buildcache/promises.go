@@ -40,10 +40,8 @@ var errPromiseDelayed = errors.New("an earlier hit has promised this blob, so as
 func (s *Store) getPromised(ctx context.Context, name string, promised promise, found func(Entry) io.Writer) (isFreed bool, err error) {
 	var body countingWriter
 	err = s.breaker.insist(ctx, func(ctx context.Context, p *progress) error {
-		if s.client.InDoubt() { // only a read settles that
-			if _, err := s.client.Stat(ctx, "/"); err != nil {
-				return err
-			}
+		if err := s.access.check(ctx); err != nil {
+			return err
 		}
 		blob, err := s.openPromised(ctx, name, promised)
 		if err == nil {

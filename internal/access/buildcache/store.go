@@ -49,6 +49,8 @@ type Options struct {
 	KeepsCopies bool
 	// Stale is for how long an entry may still be found after another device has replaced or removed it.
 	Stale time.Duration
+	// Before, if set, comes before each request. It waits for the changes that this device has yet to send.
+	Before func(context.Context) error
 	// Promises, if set, are kept and added to.
 	Promises *Promises
 }
@@ -61,6 +63,8 @@ type Store struct {
 	breaker            *breaker
 	upkeep             upkeep
 	index              *index
+	access             *access
+	stopWatching       func()              // the client's saves
 	uploads, downloads *semaphore.Weighted // see turnBytes
 	groups             groups
 	promised           *Promises
@@ -75,7 +79,9 @@ func Open(ctx context.Context, c *client.Client, dir string, o Options) *Store {
 	s.settings = make(chan settings, 1)
 	s.settings <- settings{}
 	s.breaker = newBreaker(ctx, o, c, s.entries)
-	s.index = &index{breaker: s.breaker, client: c, dir: s.entries, stale: o.Stale}
+	s.access = &access{client: c, dir: s.entries}
+	s.index = &index{breaker: s.breaker, client: c, access: s.access, dir: s.entries, stale: o.Stale}
+	s.stopWatching = c.OnSave(s.index.forget)
 	s.startUpkeep(context.WithoutCancel(ctx)) // a job that is stopped still owes its trim
 	return s
 }
@@ -85,6 +91,7 @@ func Open(ctx context.Context, c *client.Client, dir string, o Options) *Store {
 func (s *Store) Close() error {
 	s.finishUpkeep()
 	s.breaker.stop()
+	s.stopWatching()
 	s.index.wait()
 	return s.breaker.close()
 }
@@ -217,7 +224,6 @@ func (s *Store) put(ctx context.Context, key string, r io.Reader, minSize int64)
 }
 
 func (s *Store) save(ctx context.Context, name string, content *client.Content) error {
-	defer s.index.forget(name)
 	now := time.Now()
 	write := client.Write(name, content, client.Attr{AccessTime: &now})
 	err := s.groups.save(ctx, write)
@@ -244,6 +250,15 @@ func (s *Store) Wants(ctx context.Context, key string) bool {
 	return writable && errors.Is(s.Get(ctx, key, func(Entry) io.Writer { return nil }), client.ErrNotExist)
 }
 
+// Admit fails if the servers were caught tampering, or this device may not read the cache. Their silence is neither.
+func (s *Store) Admit(ctx context.Context) error {
+	err := s.breaker.do(ctx, func(ctx context.Context, _ *progress) error { return s.access.check(ctx) })
+	if errors.Is(err, client.ErrTampering) || IsDenial(err) {
+		return err
+	}
+	return nil
+}
+
 // Delete removes an entry.
 func (s *Store) Delete(ctx context.Context, key string) error {
 	name, err := s.pathOf(key)
@@ -254,7 +269,6 @@ func (s *Store) Delete(ctx context.Context, key string) error {
 		if _, err := s.writableSettings(ctx); err != nil {
 			return err
 		}
-		defer s.index.forget(name)
 		defer s.promised.forget(name)
 		_, err := s.client.Apply(ctx, client.Unlink(name))
 		return err

@@ -16,6 +16,8 @@ const (
 	fetchMethod   = "Copier.Fetch"
 	publishMethod = "Copier.Publish"
 	ensureMethod  = "Copier.Ensure"
+	useMethod     = "Copier.Use"
+	refusesMethod = "Copier.Refuses"
 	pingMethod    = "Copier.Ping"
 )
 
@@ -24,6 +26,7 @@ type Store interface {
 	Get(ctx context.Context, key string, found func(buildcache.Entry) io.Writer) error
 	Put(ctx context.Context, key string, r io.Reader) error
 	Wants(ctx context.Context, key string) bool
+	Admit(ctx context.Context) error
 	Silent() bool
 }
 
@@ -65,7 +68,7 @@ func (c *Copier) Fetch(action ID, _ *bool) error {
 	if c.tampered.Load() {
 		return nil
 	}
-	_, err := c.disk.put(action, nil, func(w io.Writer) (written time.Time, err error) {
+	_, err := c.disk.put(action, nil, fetched, func(w io.Writer) (written time.Time, err error) {
 		err = c.store.Get(c.ctx, keyOf(action), func(e buildcache.Entry) io.Writer {
 			written = e.Written
 			return w
@@ -93,6 +96,21 @@ func (c *Copier) Ensure(action ID, reply *bool) error {
 	if c.store.Wants(c.ctx, keyOf(action)) {
 		return c.Publish(action, reply)
 	}
+	return c.ctx.Err()
+}
+
+// Use is Ensure for an entry that this device has not built. If the shared cache lacks it, it may have been removed
+// as bad. So it is not put back, but is built afresh the next time.
+func (c *Copier) Use(action ID, _ *bool) error {
+	if c.store.Wants(c.ctx, keyOf(action)) {
+		c.disk.dropFetched(action)
+	}
+	return c.ctx.Err()
+}
+
+// Refuses says whether the device has an alarm, or may not read the cache.
+func (c *Copier) Refuses(_ ID, refuses *bool) error {
+	*refuses = c.store.Admit(c.ctx) != nil
 	return c.ctx.Err()
 }
 

@@ -30,11 +30,20 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 // files. Any number of processes may use one.
 type Disk string
 
+// An origin says where an entry has come from.
+type origin string
+
+const (
+	fetched origin = "" // from the shared cache, or nobody knows
+	built   origin = "built"
+)
+
 // A record says which output an action had.
 type record struct {
 	Output  ID
 	Size    int64
 	Written time.Time
+	Origin  origin `json:",omitempty"`
 	// rested is set if this use is the first to be marked for an hour.
 	rested bool
 }
@@ -87,8 +96,8 @@ func markUsed(name string) (size int64, marked bool) {
 }
 
 // put stores the output that fill writes, or nothing if it fails, or if want is given and is not its hash.
-func (d Disk) put(action ID, want []byte, fill func(io.Writer) (written time.Time, err error)) (record, error) {
-	var r record
+func (d Disk) put(action ID, want []byte, from origin, fill func(io.Writer) (written time.Time, err error)) (record, error) {
+	r := record{Origin: from}
 	err := d.create(func(f *os.File) (string, error) {
 		hash := sha256.New()
 		written, err := fill(io.MultiWriter(f, hash))
@@ -104,6 +113,13 @@ func (d Disk) put(action ID, want []byte, fill func(io.Writer) (written time.Tim
 		return r, err
 	}
 	return r, d.create(func(f *os.File) (string, error) { return d.actionPath(action), json.NewEncoder(f).Encode(r) })
+}
+
+// dropFetched leaves the output, which a go command may be using.
+func (d Disk) dropFetched(action ID) {
+	if r, found := d.get(action); found && r.Origin == fetched {
+		os.Remove(d.actionPath(action)) // If it stays, it is dropped an hour later.
+	}
 }
 
 // create has fill write a file, and then gives it the name that fill returns.

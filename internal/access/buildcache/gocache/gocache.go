@@ -9,6 +9,7 @@
 // These stay true:
 //
 //   - An output leaves the local folder, for the go command or the shared cache, only if it has the hash that names it.
+//   - A device that has an alarm, or may not read the cache, gives the go command only what that has just stored.
 //   - A job's go command succeeds only once all results of its home are confirmed, for the
 //     folder may hold entries that an earlier or a concurrent command has fetched.
 package gocache
@@ -55,6 +56,9 @@ type server struct {
 	working sync.WaitGroup
 	uploads chan struct{}
 	isUsed  bool // there has been a get or a put
+	// isRefused reports whether earlier entries may not be used. The first call asks the back.
+	isRefused func() bool
+	stored    sync.Map // the actions of this go command's puts
 
 	mu  sync.Mutex
 	out *json.Encoder
@@ -67,6 +71,7 @@ func Serve(in io.Reader, out io.Writer, disk Disk, backend *Backend) error {
 		return err
 	}
 	s := &server{disk: disk, backend: backend, in: bufio.NewReaderSize(in, 1<<16), out: json.NewEncoder(out), uploads: make(chan struct{}, maxUploads)}
+	s.isRefused = sync.OnceValue(func() bool { return backend.call(refusesMethod, ID{}) || backend.failed() != nil })
 	s.send(response{KnownCommands: []string{"get", "put", "close"}})
 	last, err := s.serveUntilClose()
 	s.working.Wait()
@@ -153,14 +158,18 @@ func (s *server) get(r request) {
 	if !found {
 		s.backend.call(fetchMethod, action)
 		entry, found = s.disk.getIntact(action)
+	} else if _, isOwn := s.stored.Load(action); !isOwn && s.isRefused() {
+		found = false
 	}
 	if !found {
 		s.send(response{ID: r.ID, Miss: true})
 		return
 	}
 	// The shared cache does not see local hits, and would evict what is used most.
-	if entry.rested {
+	if entry.rested && entry.Origin == built {
 		s.upload(ensureMethod, action)
+	} else if entry.rested {
+		s.upload(useMethod, action)
 	}
 	s.send(response{ID: r.ID, OutputID: entry.Output[:], Size: entry.Size, Time: &entry.Written, DiskPath: s.disk.outputPath(entry.Output)})
 }
@@ -169,11 +178,12 @@ func (s *server) get(r request) {
 func (s *server) put(r request) error {
 	action := ID(r.ActionID)
 	before, had := s.disk.getIntact(action)
-	entry, err := s.disk.put(action, r.OutputID, func(w io.Writer) (time.Time, error) { return time.Now(), s.copyBody(w, r.BodySize) })
+	entry, err := s.disk.put(action, r.OutputID, built, func(w io.Writer) (time.Time, error) { return time.Now(), s.copyBody(w, r.BodySize) })
 	if err != nil {
 		s.send(response{ID: r.ID, Err: err.Error()})
 		return err
 	}
+	s.stored.Store(action, nil)
 	s.send(response{ID: r.ID, DiskPath: s.disk.outputPath(entry.Output)})
 	if !had || before.rested || before.Output != entry.Output {
 		s.upload(publishMethod, action)

@@ -146,6 +146,11 @@ func (b *Backend) Close() error {
 	case <-b.finished:
 	case <-time.After(2 * b.Patience):
 	}
+	return b.failed()
+}
+
+// failed returns why a back has ended, unless that was the servers' silence.
+func (b *Backend) failed() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if errors.Is(b.failure, client.ErrNoAnswer) {
