@@ -45,6 +45,10 @@ func (c *Client) Traffic() (sent, received, saveBytes int64) {
 	return c.traffic.Sent.Load(), c.traffic.Received.Load(), c.device.SaveBytes()
 }
 
+// Undelivered returns how many of the bytes that [Client.Traffic] counts as sent have yet to reach a server. While that
+// falls, the link is slow and not silent. It is always 0 on other systems than Linux.
+func (c *Client) Undelivered() int64 { return c.traffic.Undelivered() }
+
 // LastProgress says when slow work last advanced, for a caller who wants to give up after
 // a time of silence. Verified progress, such as a block that is stored, comes to an end. Apparent
 // progress is a part of a large message, or history that is replayed, and dishonest servers can make

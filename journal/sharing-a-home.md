@@ -28,5 +28,7 @@ Two cases were missed, and are in [commands on one home deadlocked](bugs/command
 The guest relays its standard streams instead of passing descriptors. With a passed pipe, a host could not
 tell a guest that was killed from an input that had ended, and would save half a file as whole.
 
+[A later decision](a-home-and-its-guests.md) separated the home's state from a command's, and let guests outlast their host.
+
 The price: a command that has become a host exits only when its guests have, and a guest whose host is
 killed cannot know whether its update was saved, and says so.

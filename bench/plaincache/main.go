@@ -70,3 +70,5 @@ func (s httpStore) Put(ctx context.Context, key string, r io.Reader) error {
 
 func (httpStore) Wants(context.Context, string) bool { return false }
 func (httpStore) Silent() bool                       { return false }
+
+func (httpStore) Admit(context.Context) error { return nil }

@@ -93,7 +93,6 @@ func (a *app) serveHTTP(ctx context.Context, store *buildcache.Store, port *guar
 		}
 	})
 	return server.Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		defer a.move.holdOff()()
 		http.StripPrefix(server.Prefix(r), store).ServeHTTP(w, r)
 	}))
 }

@@ -89,7 +89,6 @@ func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, po
 	}
 	g := gateway.New(c, top, locks, options)
 	err = server.Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		defer a.move.holdOff()()
 		g.Serve(w, r, server.Prefix(r))
 	}))
 	if alarm := c.Status().Alarm; alarm != nil {

@@ -18,6 +18,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/cmdproxy"
+	"forkguard.dev/forkguard/internal/access/localhttp"
 	"forkguard.dev/forkguard/internal/access/vfs/holders"
 	"forkguard.dev/forkguard/internal/access/writeback"
 )
@@ -43,6 +44,8 @@ const (
 type homeState struct {
 	home    string // the folder's absolute path, once homeDir has found it
 	jobHome string // the same, if it is a job's: see homeUnderToken
+
+	servers localhttp.Group // of all those commands
 
 	// mounted is the mount that holds the home, once it is ready.
 	mounted atomic.Pointer[hostMount]

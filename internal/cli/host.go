@@ -163,6 +163,9 @@ func (h *host) leave() {
 	if isBusy {
 		<-h.idle
 	}
+	for !a.servers.Lull() {
+		time.Sleep(askEvery)
+	}
 	h.sendOn()
 	h.stopServing()
 }

@@ -44,6 +44,7 @@ func (p *guardedPort) server(a *app) (*localhttp.Server, error) {
 	}
 	random, isNew := a.keptSecret()
 	server := localhttp.NewServer(listener, p.secret, random)
+	server.Group = &a.servers
 	if isNew {
 		fmt.Fprintln(a.stdout, server.URL())
 	}

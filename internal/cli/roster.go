@@ -59,6 +59,11 @@ something, or more than a fifth of a small team, it changes nothing without --ma
 				if err != nil {
 					return err
 				}
+				unfinished, err := roster.Unfinished(a.home, policy)
+				if err != nil {
+					return err
+				}
+				plan.Steps = append(unfinished, plan.Steps...)
 				if !cmd.Flags().Changed("max-removals") {
 					f.maxRemovals = plan.UsualRemovals
 				}
@@ -110,7 +115,7 @@ func (a *app) followPlan(ctx context.Context, c *client.Client, plan *roster.Pla
 	isTooMany := plan.Removals > f.maxRemovals
 	for _, step := range plan.Steps {
 		if !f.dryRun && !isTooMany {
-			if err := step.Do(ctx, c); err != nil {
+			if err := step.Do(ctx, c, a.home); err != nil {
 				return err
 			}
 		}

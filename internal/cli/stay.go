@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -41,7 +40,7 @@ type move struct {
 	// These are a host's.
 	notesPort  atomic.Int32 // on which it swaps notes, or 0
 	isClaimed  atomic.Bool  // it is leaving the home to a mount
-	immovables atomic.Int32 // its guests and requests that would end if it did, or keep it waiting
+	immovables atomic.Int32 // its guests that would end if it did, or keep it waiting
 }
 
 // isUnderWay reports whether the command has stopped only to go on in another process.
@@ -58,13 +57,6 @@ func (m *move) pack() []byte {
 		return nil
 	}
 	return m.luggage.Bytes()
-}
-
-// holdOff keeps the home from being given to a mount until done is called.
-func (m *move) holdOff() (done func()) {
-	host := cmp.Or(m.host, m)
-	host.immovables.Add(1)
-	return func() { host.immovables.Add(-1) }
 }
 
 // mark prints some output, and records where the command is to go on after it.
@@ -168,7 +160,7 @@ func (a *app) untilClaimed(do job) job {
 // yieldToMount answers a mount's claim, unless some command would not outlive that.
 func (a *app) yieldToMount(c *client.Client, claim cmdproxy.Request) {
 	allGoOn := a.giveWay != nil && a.move.immovables.Load() == 0 && c.Status().Alarm == nil
-	if allGoOn && claim.Files == cmdproxy.FilesID() && claim.Group == os.Getegid() {
+	if allGoOn && claim.Files == cmdproxy.FilesID() && claim.Group == os.Getegid() && a.servers.Lull() {
 		a.giveWay()
 	}
 }

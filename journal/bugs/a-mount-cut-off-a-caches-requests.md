@@ -9,7 +9,7 @@ Date: 2027-01-09. Status: fixed.
 **Fix.** A request holds the claim off, [as a guest does](a-mounts-claim-silenced-a-cache.md). Draining was not built: no new request would be answered until the slowest had ended.
 
 **What it broke.** An independent test of this fix found that a cache whose requests always overlap never gives way. The mount then gives up with an error, as it always did in the last release.
-That is open, and the lesser harm: `a-busy-cache-keeps-its-home-from-being-mounted` is expected to fail. Not tried yet: accept nothing for a few seconds, and serve again if some request has not ended by then.
+That was [fixed later](a-busy-cache-could-not-be-moved.md), with what was left here.
 
 **Left.** A request that arrives in the instant of the move meets a closed connection, and so do those under way when the mount ends.
 

@@ -18,6 +18,8 @@ const (
 	busyPatience = 10
 	// minTraffic is how many bytes count as an answer. On a slow link, one block takes many seconds.
 	minTraffic = 64 << 10
+	// minDrained is more than the requests that are repeated to silent servers.
+	minDrained = 8 << 10
 	// maxQueuedAhead is more than the link can have to carry before it gets to a large entry's next block.
 	// Until then that is not late, however slow the link is.
 	maxQueuedAhead = 4 * turnBytes
@@ -247,8 +249,9 @@ func (p *progress) hasWaitedTooLong(patience time.Duration, link *linkWatch) boo
 	if waited < patience/8 {
 		link.whileWaiting = 0
 	}
-	if link.moved(p.uploading.Load()) {
+	if hasMoved, isDraining := link.moved(p.uploading.Load()), link.drained(); hasMoved || isDraining {
 		p.breaker.answered.set()
+		link.lastMoved = time.Now()
 	}
 	allSilent := waited > patience && p.breaker.answered.age() > patience
 	mayBeQueued := p.isLarge.Load() && link.whileWaiting < maxQueuedAhead && time.Since(link.lastMoved) < patience
@@ -259,6 +262,7 @@ func (p *progress) hasWaitedTooLong(patience time.Duration, link *linkWatch) boo
 type linkWatch struct {
 	client         *client.Client
 	sent, received int64 // when it last moved
+	undelivered    int64
 	lastMoved      time.Time
 	whileWaiting   int64 // bytes, since the request last made progress
 }
@@ -269,8 +273,15 @@ func (w *linkWatch) moved(countsSent bool) bool {
 		return false
 	}
 	w.whileWaiting += sent - w.sent + received - w.received
-	w.sent, w.received, w.lastMoved = sent, received, time.Now()
+	w.sent, w.received = sent, received
 	return true
+}
+
+// drained reports whether some of what was waiting in the sockets' buffers has since arrived. Those hold many seconds of a slow link.
+func (w *linkWatch) drained() bool {
+	was := w.undelivered
+	w.undelivered = w.client.Undelivered()
+	return was > minDrained && w.undelivered < was
 }
 
 // An instant is a time on the monotonic clock that any goroutine may set.

@@ -31,6 +31,9 @@ type accountKey struct{}
 
 // A Server is a port that answers only its own account.
 type Server struct {
+	// Group, unless nil, has the server while it serves. Its listener must then be for TCP.
+	Group *Group
+
 	listener net.Listener
 	secret   string
 	chosen   bool // the user chose the secret, so other accounts may use it too
@@ -79,7 +82,13 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 		},
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	err := server.Serve(s.listener)
+	listener := s.listener
+	if s.Group != nil {
+		var leave func()
+		listener, leave = s.Group.join(server, listener.(*net.TCPListener))
+		defer leave()
+	}
+	err := server.Serve(listener)
 	if ctx.Err() != nil {
 		return nil
 	}

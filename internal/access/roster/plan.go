@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -150,15 +149,4 @@ func (r *Roster) Groups() []string {
 func (r *Roster) Unnamed(groups []string) []string {
 	named := r.Groups()
 	return slices.DeleteFunc(slices.Clone(groups), func(group string) bool { return slices.Contains(named, groupKey(group)) })
-}
-
-// Do carries out a step. Doing it twice is harmless.
-func (s Step) Do(ctx context.Context, c *client.Client) error {
-	switch s.Action {
-	case Revoke:
-		return c.Revoke(ctx, s.Users[0])
-	case Remove:
-		return c.RemoveFromGroup(ctx, s.Group, s.Users...)
-	}
-	return c.AddToGroup(ctx, s.Group, s.Users...)
 }

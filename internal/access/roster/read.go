@@ -1,5 +1,5 @@
 // Package roster brings groups and leavers in line with a directory's export. It reads the file (read.go),
-// finds each user's row (names.go), plans in pure code (plan.go), and carries the plan out with the public client.
+// finds each user's row (names.go), plans in pure code (plan.go), and carries the plan out with the public client (do.go).
 //
 //   - What cannot be understood is an error, and never counts as a person who has left.
 //   - Only the groups that the caller names are changed, so no other is filled by a group of its name in the directory.

@@ -3,6 +3,7 @@ package meter
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/core/state"
@@ -13,7 +14,19 @@ import (
 )
 
 // Traffic counts bytes: all on a client's sockets, and those of files and of listings among them.
-type Traffic struct{ Sent, Received, Content, Listings atomic.Int64 }
+type Traffic struct {
+	Sent, Received, Content, Listings atomic.Int64
+
+	open sync.Map // of *net.Conn
+}
+
+// Undelivered returns how much of Sent is still in this machine's buffers, or on its way.
+func (m *Traffic) Undelivered() (bytes int64) {
+	for conn := range m.open.Range {
+		bytes += int64(socket.Undelivered(*conn.(*net.Conn)))
+	}
+	return bytes
+}
 
 func (m *Traffic) CountBlock(block []byte) {
 	m.Content.Add(int64(max(len(block)-secret.BlockOverhead, 0)))
@@ -37,7 +50,9 @@ func (m *Traffic) Dialer(open wire.DialFunc) wire.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return countingConn{socket.Direct(conn), m}, nil
+		counting := &countingConn{socket.Direct(conn), m}
+		m.open.Store(&counting.Conn, nil)
+		return counting, nil
 	}
 }
 
@@ -46,14 +61,19 @@ type countingConn struct {
 	counters *Traffic
 }
 
-func (c countingConn) Read(p []byte) (int, error) {
+func (c *countingConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.counters.Received.Add(int64(n))
 	return n, err
 }
 
-func (c countingConn) Write(p []byte) (int, error) {
+func (c *countingConn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	c.counters.Sent.Add(int64(n))
 	return n, err
+}
+
+func (c *countingConn) Close() error {
+	c.counters.open.Delete(&c.Conn)
+	return c.Conn.Close()
 }

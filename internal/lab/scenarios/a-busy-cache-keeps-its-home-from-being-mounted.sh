@@ -1,7 +1,6 @@
 #!/bin/bash
 # Uploads of a second each overlap at "cache serve", as in any parallel build. Its home must still be mountable.
 # CONTROL=1 sends none. See journal/bugs/a-mount-cut-off-a-caches-requests.md.
-# Open bug: expected to fail.
 . "$(dirname "$0")/two.bash"
 as alice cache create /cache --writers bob >/dev/null || exit 2
 "$FG" --home $C/users/bob cache serve /cache >$T/url 2>$T/err & PIDS="$PIDS $!"; disown

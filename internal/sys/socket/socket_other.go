@@ -7,6 +7,9 @@ import "net"
 // Direct returns c.
 func Direct(c net.Conn) net.Conn { return c }
 
+// Undelivered is not known here.
+func Undelivered(net.Conn) int { return 0 }
+
 // A Set takes no members here.
 type Set[T any] struct{}
 
