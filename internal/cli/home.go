@@ -45,7 +45,8 @@ type homeState struct {
 	home    string // the folder's absolute path, once homeDir has found it
 	jobHome string // the same, if it is a job's: see homeUnderToken
 
-	servers localhttp.Group // of all those commands
+	servers       localhttp.Group // of all those commands
+	guestWarnings guestWarnings
 
 	// mounted is the mount that holds the home, once it is ready.
 	mounted atomic.Pointer[hostMount]
@@ -219,8 +220,8 @@ func (a *app) awaitMount(ctx context.Context) error {
 func (a *app) relay(ctx context.Context, visit *cmdproxy.Visit) error {
 	streams := cmdproxy.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr, Luggage: a.move.luggage}
 	var output bytes.Buffer
-	if a.swapsNotes {
-		streams.Out = &output // Its host may be one that must wait for no reader.
+	if a.swapsNotes || !a.piped && !a.stays {
+		streams.Out = &output // as withClient does; and its host may be one that must wait for no reader
 	}
 	visit.OnStall = func() { a.say("forkguard: waiting for the process that holds %s, which may be suspended", a.home) }
 	code, err := visit.Relay(ctx, streams)
@@ -284,7 +285,8 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 	}
 	o.KeysTimeout = a.timeout / 2
 	o.NeverShed = true
-	o.Home, o.Passphrase, o.Logger = a.home, a.passphrase, cmp.Or(o.Logger, slog.New(warnings{a}))
+	o.Home, o.Passphrase = a.home, a.passphrase
+	o.Logger = slog.New(slog.NewMultiHandler(cmp.Or(o.Logger, slog.New(warnings{a})).Handler(), &a.guestWarnings))
 	luggage := a.move.pack()
 	ask := func() *cmdproxy.Visit {
 		if a.claims {

@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -118,6 +120,9 @@ func (h *host) run(ctx context.Context, r cmdproxy.Request, s cmdproxy.Streams) 
 		args:  r.Args, findings: r.Findings, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns,
 		stdin: s.In, stdout: s.Out, stderr: s.Err,
 	}
+	if !r.Stays {
+		defer a.guestWarnings.add(s.Err)()
+	}
 	outlivesHost := func() bool { return context.Cause(ctx) == errHostLeaves }
 	run.move.isSentOn = func() bool { return r.Movable && outlivesHost() }
 	switch code := run.run(ctx); {
@@ -168,6 +173,33 @@ func (h *host) leave() {
 	}
 	h.sendOn()
 	h.stopServing()
+}
+
+// guestWarnings shows the client's warnings to the guests that are at work, as it does not say whose work each is about.
+type guestWarnings struct {
+	warnings
+	guests sync.Map // of *app, for its stderr alone
+}
+
+// add shows them on a guest's stream until done is called. The client never waits for that.
+func (g *guestWarnings) add(stderr io.Writer) (done func()) {
+	messages := &backlog{out: stderr}
+	shown := &app{stderr: messages}
+	g.guests.Store(shown, nil)
+	return func() {
+		g.guests.Delete(shown)
+		messages.flush()
+	}
+}
+
+func (g *guestWarnings) WithAttrs([]slog.Attr) slog.Handler { return g }
+func (g *guestWarnings) WithGroup(string) slog.Handler      { return g }
+
+func (g *guestWarnings) Handle(ctx context.Context, r slog.Record) error {
+	for shown := range g.guests.Range {
+		warnings{shown.(*app)}.Handle(ctx, r)
+	}
+	return nil
 }
 
 // sayIfSlow explains a wait that lasts, until done is called.

@@ -177,7 +177,16 @@ func (a *app) rootCommand(use, short, example string, args cobra.PositionalArgs,
 	return cmd
 }
 
-// exitUnsigned tells a guest that its output is a request to sign. No process ends with it.
+// A rewordedError has the text that it had in a host.
+type rewordedError struct {
+	inner error
+	text  string
+}
+
+func (e rewordedError) Error() string      { return e.text }
+func (e rewordedError) As(target any) bool { return errors.As(e.inner, target) }
+
+// exitUnsigned tells a guest that its output is a reason and a request to sign. No process ends with it.
 const exitUnsigned exitCode = 75
 
 // withRoot is withClient with root keys. They and their passphrase stay in the process that the user has
@@ -191,7 +200,7 @@ func (a *app) withRoot(cmd *cobra.Command, flags *rootFlags, do rootJob) error {
 	if a.hosted != nil {
 		err := a.withClient(cmd, attempt)
 		if required, ok := errors.AsType[*client.RootRequired](err); ok {
-			fmt.Fprintln(a.stdout, required.Request)
+			fmt.Fprintf(a.stdout, "%q\n%s\n", oneLine(err), required.Request)
 			return exitUnsigned
 		}
 		return err
@@ -207,15 +216,20 @@ func (a *app) withRoot(cmd *cobra.Command, flags *rootFlags, do rootJob) error {
 			_, unwritten := output.WriteTo(stdout)
 			return a.askForSignatures(cmp.Or(err, unwritten))
 		}
-		request, err := client.ParseRootRequest(output.String())
+		var why, text string
+		fmt.Fscanf(&output, "%q\n%s", &why, &text) // If that fails, so does the next.
+		request, err := client.ParseRootRequest(text)
+		hasSigned := false
 		if err == nil {
-			_, err = request.Sign(a.home, keys)
+			hasSigned, err = request.Sign(a.home, keys)
 		}
 		if err != nil {
 			return err
 		}
-		if !request.IsComplete() {
-			return a.askForSignatures(&client.RootRequired{Request: request})
+		if required := (&client.RootRequired{Request: request}); !request.IsComplete() && hasSigned {
+			return a.askForSignatures(required)
+		} else if !request.IsComplete() {
+			return a.askForSignatures(rewordedError{required, why})
 		}
 		a.saySigned(request)
 		keys.Signed = append(keys.Signed, request)
