@@ -24,4 +24,4 @@ A process that is leaving goes on taking short commands, since the stream may be
 
 ## Cost
 
-COSTGUEST
+As a guest of `cache serve`, `cat` of a small file took 21 to 24 ms, and 18 to 20 at `250a4590`. For 100 MiB it took 451 to 470 ms, and before 432 to 488. Those are three alternating runs with one node on loopback, on a shared machine.

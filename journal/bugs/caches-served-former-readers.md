@@ -10,4 +10,4 @@ Date: 2027-01-10. Status: fixed.
 
 **Test.** `TestAnOldListingGivesNothingToAFormerReader`, `TestGoUsesNoLocalEntryOnceItsDeviceIsRevoked`, `go-build-succeeds-on-a-forks-entries-after-the-alarm`. `TestAListingGivesHitsButNoMisses` used to stop the node to show that a hit needs no lookup, and now removes the entry instead.
 
-**Cost.** COSTCACHE
+**Cost.** A go command with only local hits now opens the home and makes a read: a warm `go build container/list` took 44 to 47 ms, and before 31 to 41. It waits for `--timeout` if the servers are silent. A thousand hits with `--stale` took 275 to 323 ms, and before 265 to 369. Those are three alternating runs on loopback, on a shared machine. `--stale` gives no hits while the servers are silent, and `token revoke` takes at least 2.2 s.
