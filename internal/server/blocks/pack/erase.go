@@ -23,7 +23,7 @@ func (s *Store) Erase(ctx context.Context, unwanted func(format.Hash) bool, pace
 		}
 		err = errors.Join(err, s.eraseFrom(ctx, f, unwanted, pace))
 	}
-	return errors.Join(err, s.syncDir(s.dir))
+	return errors.Join(err, syncDir(s.fs, s.dir))
 }
 
 func (s *Store) eraseFrom(ctx context.Context, f *file, unwanted func(format.Hash) bool, pace func(context.Context, int) error) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +15,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // A pack file is a run of records, each a header and a block. The header is
@@ -77,20 +79,27 @@ func encodeTable(rows []row) []byte {
 	for _, r := range rows {
 		table = order.AppendUint32(order.AppendUint32(append(table, r.hash[:]...), r.offset), r.size)
 	}
-	return order.AppendUint32(table, ^crc32.Checksum(table, castagnoli))
+	return order.AppendUint32(table, crc32.Checksum(table, castagnoli)^tableMark)
 }
 
-func decodeTable(table []byte) ([]row, bool) {
+// A table's checksum is xored with one of these. The former may be that of a program from before segmented blocks, which left those out.
+const tableMark, formerTableMark = 0x5e65ed02, 0xffffffff
+
+func decodeTable(table []byte) (_ []row, isFormer, ok bool) {
 	end := len(table) - 4
-	if end < 0 || end%rowSize != 0 || order.Uint32(table[end:]) != ^crc32.Checksum(table[:end], castagnoli) {
-		return nil, false
+	if end < 0 || end%rowSize != 0 {
+		return nil, false, false
+	}
+	mark := order.Uint32(table[end:]) ^ crc32.Checksum(table[:end], castagnoli)
+	if mark != tableMark && mark != formerTableMark {
+		return nil, false, false
 	}
 	rows := make([]row, end/rowSize)
 	for i := range rows {
 		b := table[i*rowSize:]
 		rows[i] = row{format.Hash(b), order.Uint32(b[32:]), order.Uint32(b[36:])}
 	}
-	return rows, true
+	return rows, mark == formerTableMark, true
 }
 
 // A file is an open pack.
@@ -121,15 +130,48 @@ type listed struct {
 	bytes uint32 // with their headers
 }
 
-// noteSealed is given the rows of the pack's table.
-func (f *file) noteSealed(rows []row) {
+func sumOf(rows []row) listed {
 	sum := listed{rows: int64(len(rows))}
 	for _, r := range rows {
 		sum.bytes += headerSize + r.size
 	}
+	return sum
+}
+
+func (f *file) listedRows() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.listed.rows
+}
+
+// noteSealed is given the rows of the pack's table.
+func (f *file) noteSealed(rows []row) {
+	sum := sumOf(rows)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.rows, f.sealed, f.listed = nil, true, sum
+}
+
+// hasUnlisted reports whether a gap between the rows begins with a record.
+func (f *file) hasUnlisted(rows []row) bool {
+	var at uint32
+	for _, next := range append(slices.Clip(rows), row{offset: f.size}) {
+		if gap := int(next.offset) - int(at); gap > headerSize {
+			var header [headerSize]byte
+			n, _ := f.readAt(header[:], int64(at))
+			if size := blockSize(header[:n], at); size > 0 && headerSize+size <= gap {
+				return true
+			}
+		}
+		at = next.offset + headerSize + next.size
+	}
+	return false
+}
+
+// isLinked reports whether the pack has another name, as in a copy that was made of hard links.
+func (f *file) isLinked() bool {
+	info, err := f.disk.Stat()
+	return err == nil && fileid.StatOf(info).Links > 1
 }
 
 // allInUse reports whether the index points to every record, so that nothing need be looked up to find garbage. It returns their size.

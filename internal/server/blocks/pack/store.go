@@ -83,16 +83,14 @@ type Store struct {
 
 // Open opens or creates the store in dir. Damaged records are left out, but a pack
 // that the disk does not give is an error, or its blocks would pass for absent.
-func Open(fs vfs.FS, dir string) (*Store, error) {
+func Open(fs vfs.FS, dir string) (*Store, error) { return open(fs, dir, lockToWrite) }
+
+// OpenAsItIs is Open for a file system that drops all writes. It neither makes the store nor marks it.
+func OpenAsItIs(fs vfs.FS, dir string) (*Store, error) { return open(fs, dir, lockAsItIs) }
+
+func open(fs vfs.FS, dir string, lock func(vfs.FS, string) (io.Closer, error)) (_ *Store, err error) {
 	s := &Store{fs: fs, dir: dir, opened: time.Now(), index: newIndex(), sums: new(sums), files: map[uint32]*file{}}
-	err := fs.MkdirAll(dir, 0o700)
-	if err == nil {
-		err = s.syncDir(fs.PathDir(dir))
-	}
-	if err == nil {
-		s.lock, err = fs.Lock(fs.PathJoin(dir, "lock"))
-	}
-	if err != nil {
+	if s.lock, err = lock(fs, dir); err != nil {
 		return nil, err
 	}
 	if err := s.load(); err != nil {
@@ -102,7 +100,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	return s, nil
 }
 
-const nameFormat = "%d.pack1" // the digit is the version of the format
+const nameFormat = "%d.pack1"
 
 func (s *Store) path(number uint32) string {
 	return s.fs.PathJoin(s.dir, fmt.Sprintf(nameFormat, number))
@@ -135,7 +133,7 @@ func (s *Store) load() error {
 	if err := loading.Wait(); err != nil {
 		return err
 	}
-	return s.syncDir(s.dir)
+	return syncDir(s.fs, s.dir)
 }
 
 func (s *Store) loadPack(number uint32) error {
@@ -148,7 +146,7 @@ func (s *Store) loadPack(number uint32) error {
 	var rows []row
 	if err == nil {
 		f.size = uint32(min(info.Size(), maxFile))
-		rows, err = s.readRows(f, f.size, f.rewrite)
+		rows, err = s.rowsAtOpen(f)
 	}
 	if err != nil {
 		disk.Close()
@@ -173,6 +171,19 @@ func (s *Store) loadPack(number uint32) error {
 	return nil
 }
 
+// rowsAtOpen believes a former table only once it has looked into the gaps that that leaves.
+func (s *Store) rowsAtOpen(f *file) ([]row, error) {
+	rows, isFormer, ok := decodeTable(s.readTable(f.number))
+	hasGaps := isFormer && sumOf(rows).bytes < f.size
+	if !ok || hasGaps && f.hasUnlisted(rows) {
+		return s.scanRows(f, f.size, f.rewrite)
+	}
+	if hasGaps {
+		s.writeTable(f.number, rows)
+	}
+	return rows, nil
+}
+
 // rows lists the records in a pack, including those that nothing points to.
 func (s *Store) rows(f *file) ([]row, error) {
 	f.mu.Lock()
@@ -183,14 +194,14 @@ func (s *Store) rows(f *file) ([]row, error) {
 	}
 	f.listing.RLock()
 	defer f.listing.RUnlock()
-	return s.readRows(f, size, func([]byte) error { return nil })
-}
-
-// readRows reads a pack's table. If that is missing or bad it scans the pack, and makes the table once secure has succeeded.
-func (s *Store) readRows(f *file, size uint32, secure func(data []byte) error) ([]row, error) {
-	if rows, ok := decodeTable(s.readTable(f.number)); ok {
+	if rows, _, ok := decodeTable(s.readTable(f.number)); ok && int64(len(rows)) >= f.listedRows() { // or it could not be replaced
 		return rows, nil
 	}
+	return s.scanRows(f, size, func([]byte) error { return nil })
+}
+
+// scanRows reads a whole pack, and makes its table once secure has succeeded.
+func (s *Store) scanRows(f *file, size uint32, secure func(data []byte) error) ([]row, error) {
 	data := make([]byte, size)
 	n, err := f.readAt(data, 0)
 	if err != nil {
@@ -227,8 +238,8 @@ func (s *Store) writeTable(number uint32, rows []row) {
 	}
 }
 
-func (s *Store) syncDir(dir string) error {
-	d, err := s.fs.OpenDir(dir)
+func syncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
 	if err != nil {
 		return err
 	}

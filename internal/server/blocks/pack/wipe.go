@@ -39,7 +39,7 @@ func (s *Store) wipe(ctx context.Context, f *file, pace func(context.Context, in
 	if rows, err = s.finalRows(f); err != nil {
 		return err
 	}
-	if f.failed() { // no later sync of it could be believed
+	if f.failed() || f.isLinked() { // no later sync of it could be believed, or another copy would lose the blocks
 		return s.evacuate(ctx, f, pace)
 	}
 	var kept, dropped []row
@@ -65,7 +65,7 @@ func (s *Store) overwrite(f *file, kept, dropped []row) error {
 	if err := s.fs.Remove(s.tablePath(f.number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := s.syncDir(s.dir); err != nil {
+	if err := syncDir(s.fs, s.dir); err != nil {
 		return err
 	}
 	for _, r := range dropped {

@@ -180,7 +180,7 @@ func (s *Store) create() (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.syncDir(s.dir); err != nil {
+	if err := syncDir(s.fs, s.dir); err != nil {
 		disk.Close()
 		return nil, err
 	}
