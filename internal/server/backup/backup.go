@@ -85,11 +85,12 @@ func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err err
 	if err := c.scrub(ctx); err != nil {
 		return s, err
 	}
+	// A block that no node gives may have expired or been purged since the ledger was sent, so a later ledger decides.
 	// Each attempt keeps its blocks, so the next is shorter, and less is freed during it.
 	for range attempts {
 		s, err = j.attempt(ctx, c, nodes)
 		mayHaveExpired := err == nil && s.Missing > 0
-		if !mayHaveExpired && !errors.Is(err, errMayBeScratch) && !errors.Is(err, errMayBeFreed) {
+		if !mayHaveExpired && !errors.Is(err, errNotGiven) && !errors.Is(err, errMayBeFreed) || ctx.Err() != nil {
 			break
 		}
 	}
@@ -97,8 +98,6 @@ func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err err
 }
 
 const attempts = 3
-
-var errMayBeScratch = errors.New("it may be of a scratch file that was removed during the backup")
 
 func (j *Job) attempt(ctx context.Context, c *copier, nodes []format.Node) (s Summary, err error) {
 	store := c.store
@@ -111,7 +110,7 @@ func (j *Job) attempt(ctx context.Context, c *copier, nodes []format.Node) (s Su
 	if err := j.awaitLedger(ctx, endpoint, wholeFirst(ctx, client, nodes), fresh); err != nil {
 		return s, err
 	}
-	c.began = time.Now()
+	c.begin()
 	c.absent.nextLedger()
 	fresh.Blocks = func(h format.Hash) ([]byte, error) { return c.coldBlock(ctx, h) }
 	l, err := ledger.Open(fresh, j.Genesis) // which checks the whole tree against its head
@@ -134,9 +133,6 @@ func (j *Job) attempt(ctx context.Context, c *copier, nodes []format.Node) (s Su
 	hasCold, err := c.copyCold(ctx, l) // first, since merges soon replace some of it
 	if err == nil {
 		err = c.copyAll(ctx, l)
-	}
-	if errors.Is(err, blockrpc.ErrMissing) && l.History.Tip().State.Policy.HadScratch() {
-		err = fmt.Errorf("%w; %w", err, errMayBeScratch)
 	}
 	s = Summary{Size: l.History.Tip().Size(), Blocks: c.blocks.Load(), Bytes: c.bytes.Load(), Missing: c.absent.count(), Damaged: c.damaged, Lacks: l.History.Lack().String()}
 	if err = cmp.Or(err, l.Close(), store.Sync()); err != nil {
@@ -173,11 +169,12 @@ func (j *Job) attempt(ctx context.Context, c *copier, nodes []format.Node) (s Su
 	return s, nil
 }
 
-// compact fails if it drops a damaged block, since all that it reads are blocks that the backup needs.
+// compact leaves no file with the bytes of a block that the backup no longer needs. It fails if it
+// drops a damaged block, since all that it reads are blocks that the backup needs.
 func (j *Job) compact(ctx context.Context, store *pack.Store, isPurged func(format.Hash) bool) error {
 	before := store.Damaged()
 	pace := func(context.Context, int) error { return ctx.Err() }
-	err := errors.Join(store.Compact(ctx, pace), store.Erase(ctx, isPurged, pace))
+	err := errors.Join(store.Compact(ctx, pace), store.Erase(ctx, isPurged, pace), store.Wipe(ctx, pace))
 	if dropped := store.Damaged() - before; dropped > 0 {
 		return errors.Join(err, fmt.Errorf("%d of the blocks in %s were damaged, so the backup lacks them: "+
 			"check that disk, and run the backup again to fetch them", dropped, j.Dir))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,16 +21,25 @@ import (
 
 // A copier fetches the blocks that the backup lacks, and claims the others.
 type copier struct {
-	job      *Job
-	store    *pack.Store
-	source   *blockrpc.Client
-	began    time.Time
-	isPurged func(format.Hash) bool
+	job         *Job
+	store       *pack.Store
+	source      *blockrpc.Client
+	began, used time.Time // see begin
+	isPurged    func(format.Hash) bool
 
 	blocks, bytes atomic.Int64
 	damaged       int64
 	absent        absences
 }
+
+// begin starts an attempt. The blocks that it needs count as used after began, and all others as no later,
+// however coarse the store's clock and however soon it follows the last attempt.
+func (c *copier) begin() {
+	c.began = slices.MaxFunc([]time.Time{time.Now(), c.used}, time.Time.Compare).Add(pack.TickLength)
+	c.used = c.began.Add(pack.TickLength)
+}
+
+var errNotGiven = errors.New("'forkguard check' names the files that cannot be read")
 
 // scrub reads every block that the backup has. The store then denies those that are damaged, so they are fetched again.
 func (c *copier) scrub(ctx context.Context) error {
@@ -92,7 +102,7 @@ func (c *copier) copy(ctx context.Context, h format.Hash, needed bool) error {
 	if c.isPurged(h) { // another version had all of a purged one as a block
 		return nil
 	}
-	if c.store.Claim(h, time.Now().Add(time.Second)) {
+	if c.store.Claim(h, c.used) {
 		return nil
 	}
 	_, err := c.get(ctx, h, needed)
@@ -101,9 +111,8 @@ func (c *copier) copy(ctx context.Context, h format.Hash, needed bool) error {
 
 // get returns a block once it is in the backup, or nil if it can be done without.
 func (c *copier) get(ctx context.Context, h format.Hash, needed bool) ([]byte, error) {
-	used := time.Now().Add(time.Second) // clear of began, however coarse the store's clock
 	block, err := c.store.Get(h)
-	if err == nil && c.store.Claim(h, used) {
+	if err == nil && c.store.Claim(h, c.used) {
 		return block, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, blockTimeout)
@@ -113,12 +122,12 @@ func (c *copier) get(ctx context.Context, h format.Hash, needed bool) ([]byte, e
 		return nil, nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("block %v: %w; 'forkguard check' names the files that cannot be read", h, err)
+		return nil, fmt.Errorf("block %v: %w; %w", h, err, errNotGiven)
 	}
 	c.blocks.Add(1)
 	c.bytes.Add(int64(len(block)))
 	c.job.Progress(int64(len(block)))
-	return block, c.store.Write([]pack.Block{{Hash: h, Data: block, Used: used}})
+	return block, c.store.Write([]pack.Block{{Hash: h, Data: block, Used: c.used}})
 }
 
 // absences are the blocks of old versions that no node gave. One may have expired since the ledger that
