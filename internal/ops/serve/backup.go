@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/server/rebuild"
 	"forkguard.dev/forkguard/internal/sys/durable"
@@ -25,7 +27,7 @@ type task struct {
 
 func (c *Config) task(backupDir string, progress func(int64)) (*task, error) {
 	n := node.Config{KeyFile: c.path("key"), DataDir: c.path(c.Data)}
-	if err := c.checkMembership(&n); err != nil {
+	if err := cmp.Or(c.checkMembership(&n), c.checkDisks(&n)); err != nil {
 		return nil, err
 	}
 	key, err := node.ReadKey(n.KeyFile)
@@ -37,7 +39,7 @@ func (c *Config) task(backupDir string, progress func(int64)) (*task, error) {
 		return nil, err
 	}
 	folder, err := node.OpenFolder(n, genesis)
-	return &task{backup.Job{Dir: backupDir, Key: key, Genesis: genesis, Progress: progress, Patience: time.Minute}, folder, n.DataDir}, err
+	return &task{backup.Job{Dir: backupDir, Key: key, Genesis: genesis, Disks: n.Disks, Progress: progress, Patience: time.Minute}, folder, n.DataDir}, err
 }
 
 func withoutRemoved(nodes []format.Node) []format.Node {
@@ -72,18 +74,18 @@ func (c *Config) Restore(ctx context.Context, dir string, ownShare bool, progres
 		return backup.Summary{}, err
 	}
 	t.OwnShare = ownShare
-	var n node.Config
-	if err := c.checkDisks(&n); err != nil {
-		return backup.Summary{}, err
-	}
-	t.Disks = n.Disks
 	t.Restoring = func(b backup.Contents) (backup.Seeding, error) {
 		restored := t.folder.Restored(b)
 		plan := rebuild.PlanAlone(restored)
-		seeding := backup.Seeding{Voters: plan.Voters, Known: t.folder.WithRetirements(), Finish: func() error { return t.folder.Enter(plan) }}
+		seeding := t.seeding(plan)
+		seeding.Known = t.folder.WithRetirements()
 		return seeding, t.checkNoOtherWorks(ctx, plan.Cluster, restored.Known)
 	}
 	return t.Restore(ctx, t.data)
+}
+
+func (t *task) seeding(plan rebuild.Plan) backup.Seeding {
+	return backup.Seeding{Voters: plan.Voters, Origin: disks.Origin(plan.Cluster.Origin), Finish: func() error { return t.folder.Enter(plan) }}
 }
 
 func (t *task) checkNoOtherWorks(ctx context.Context, own rebuild.Cluster, nodes []format.Node) error {

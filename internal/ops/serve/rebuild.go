@@ -107,7 +107,7 @@ func (t *task) rebuildFromBackup(ctx context.Context, r Rebuild) (backup.Summary
 		if !r.Apply {
 			return seeding, errOnlyShown
 		}
-		return backup.Seeding{Voters: survey.Plan.Voters, Finish: func() error { return t.folder.Enter(survey.Plan) }}, nil
+		return t.seeding(survey.Plan), nil
 	}
 	summary, err := t.Restore(ctx, t.data)
 	if errors.Is(err, errOnlyShown) {

@@ -15,8 +15,6 @@ import (
 // A folder that is absent counts as empty.
 type readOnly struct{ vfs.FS }
 
-func (readOnly) MkdirAll(string, os.FileMode) error { return nil }
-
 func (readOnly) Create(string, vfs.DiskWriteCategory) (vfs.File, error) { return nil, fs.ErrPermission }
 
 func (r readOnly) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {

@@ -37,6 +37,8 @@ type Contents struct {
 // A Seeding says what cluster a restore makes.
 type Seeding struct {
 	Voters []format.NodeID
+	// Origin is that of the new cluster.
+	Origin disks.Origin
 	// Known are the nodes as the restored one last knew them. It takes a share of the blocks of those that are not active.
 	Known []format.Node
 	// Finish, unless nil, is called last. Until it has succeeded, the restore counts as interrupted.
@@ -53,7 +55,7 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	if err != nil {
 		return s, err
 	}
-	source, err := pack.Open(readOnly{vfs.Default}, filepath.Join(j.Dir, "blocks"))
+	source, err := pack.OpenAsItIs(readOnly{vfs.Default}, filepath.Join(j.Dir, "blocks"))
 	if err != nil {
 		return s, err
 	}
@@ -93,7 +95,7 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	if err := durable.WriteFile(marker, nil); err != nil {
 		return s, err
 	}
-	if err := j.restoreBlocks(ctx, source, filepath.Join(data, "blocks"), owns, &s); err != nil {
+	if err := j.restoreBlocks(ctx, source, filepath.Join(data, "blocks"), seeding.Origin, owns, &s); err != nil {
 		return s, err
 	}
 	if s.Missing, err = countMissing(ctx, l, source); err != nil {
@@ -204,8 +206,8 @@ func (j *Job) openCopy(ctx context.Context, to store.Options) (*ledger.Ledger, e
 	return l, nil
 }
 
-func (j *Job) restoreBlocks(ctx context.Context, source *pack.Store, dir string, owns func(format.Hash) bool, s *Summary) (err error) {
-	store, err := disks.Open(disks.Config{FS: vfs.Default, Home: dir, Folders: j.Disks, Owner: j.Key.Public(), Logger: slog.New(slog.DiscardHandler)})
+func (j *Job) restoreBlocks(ctx context.Context, source *pack.Store, dir string, origin disks.Origin, owns func(format.Hash) bool, s *Summary) (err error) {
+	store, err := disks.Open(disks.Config{FS: vfs.Default, Home: dir, Folders: j.Disks, Owner: j.Key.Public(), Origin: origin, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

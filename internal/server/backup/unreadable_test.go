@@ -34,7 +34,7 @@ func TestARestoreFailsIfAPackBecomesUnreadable(t *testing.T) {
 
 	j := &Job{Key: format.NewPrivateKey([32]byte{1}), Progress: func(int64) {}}
 	var restored Summary
-	err := j.restoreBlocks(t.Context(), source, t.TempDir(), func(format.Hash) bool { return true }, &restored)
+	err := j.restoreBlocks(t.Context(), source, t.TempDir(), 0, func(format.Hash) bool { return true }, &restored)
 	if err == nil || !strings.Contains(err.Error(), "could no longer be read") {
 		t.Errorf("it restores %d blocks of 1, and gives %v", restored.Blocks, err)
 	}

@@ -66,6 +66,9 @@ type Config struct {
 	History History
 	// Cluster is the id of the cluster that History is of.
 	Cluster uint64
+	// Origin and TakenOver are those of a disks.Config.
+	Origin    disks.Origin
+	TakenOver []disks.Origin
 }
 
 // A History is a node's ledger, as far as its blocks depend on it.
@@ -155,7 +158,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	if c.Pressure == nil {
 		c.Pressure = func() blockrpc.Pressure { return blockrpc.Strained }
 	}
-	disk, err := disks.Open(disks.Config{FS: fs, Home: c.Dir, Folders: c.Disks, Owner: c.Key, Logger: c.Logger})
+	disk, err := disks.Open(disks.Config{FS: fs, Home: c.Dir, Folders: c.Disks, Owner: c.Key, Origin: c.Origin, TakenOver: c.TakenOver, Logger: c.Logger})
 	if err != nil {
 		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
 	}

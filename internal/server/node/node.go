@@ -25,6 +25,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/blocks"
+	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/mesh"
 	"forkguard.dev/forkguard/internal/server/raftlog"
@@ -156,6 +157,8 @@ func Start(c Config) (_ *Node, err error) {
 		IndexMemory:    c.TreeMemory / heap.TreePerIndex,
 		History:        history{n},
 		Cluster:        uint64(n.cluster.ID),
+		Origin:         disks.Origin(n.cluster.Origin),
+		TakenOver:      n.takenOver(),
 		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
 		Voters:         n.voters,
 		CatchUp:        func() error { return n.Frontend().Freshen() },

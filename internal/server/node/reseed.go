@@ -45,7 +45,7 @@ func (n *Node) reseed() error {
 		return fmt.Errorf("finishing a rebuild: %w", err)
 	}
 	return n.carryOut(rejoinFile, func([]byte) error {
-		if err := durable.WriteFile(n.path(salvageFile), nil); err != nil {
+		if err := errors.Join(durable.WriteFile(n.path(salvageFile), nil), n.takeOverOwnDisks()); err != nil {
 			return err
 		}
 		// Those may be from a history that the others have left.
@@ -97,7 +97,7 @@ func (n *Node) reseedLedger(fate rebuild.Fate) error {
 	options := store.Options{Dir: n.path("ledger"), Logger: n.config.Logger}
 	switch {
 	case fate == rebuild.SetAside:
-		return n.setDataAside("ledger")
+		return errors.Join(os.RemoveAll(n.path(takenOverFile)), n.setDataAside("ledger"))
 	case fate == rebuild.Kept:
 		return store.Renumber(options, raftlog.SeedIndex)
 	case n.has("ledger"):

@@ -86,7 +86,7 @@ func (n *Node) takeID(id rebuild.ID) {
 	var err error
 	if n.hasOnlyItsSeed() { // which can no longer change
 		n.config.Logger.Info("joining the nodes that have restored the same backup", "cluster", id)
-		err = durable.WriteFile(n.path(clusterFile), seal(&rebuild.Cluster{ID: id, Former: n.cluster.Former}))
+		err = durable.WriteFile(n.path(clusterFile), seal(new(rebuild.Cluster{ID: id, Former: n.cluster.Former}.FromBackup())))
 	}
 	n.fail(cmp.Or(err, ErrRestart))
 }

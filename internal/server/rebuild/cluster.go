@@ -16,7 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// An ID names one unbroken log. That of a file system's first cluster is 0.
+// An ID names one unbroken log. That of a file system's first cluster is 0, and all others are odd.
 type ID uint64
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
@@ -28,11 +28,31 @@ const maxFormer = 256
 type Cluster struct {
 	ID     ID
 	Former []ID // the oldest first, and without 0
+	// Origin names the last restore in the history that the cluster has kept, or is 0. It is even.
+	Origin ID
 }
 
+// Code writes an origin after the former ids, where a program that knows of none takes it for a cluster that never was.
 func (c *Cluster) Code(coder *codec.Coder) {
 	codec.Uint(coder, &c.ID)
-	codec.Each(coder, &c.Former, maxFormer, codec.Uint)
+	ids := c.Former
+	if c.Origin != 0 {
+		ids = append(slices.Clip(ids), c.Origin)
+	}
+	codec.Each(coder, &ids, maxFormer+1, codec.Uint)
+	if !coder.Reading() {
+		return
+	}
+	c.Former, c.Origin = ids, 0
+	if last := len(ids) - 1; last >= 0 && ids[last] != 0 && ids[last]%2 == 0 {
+		c.Former, c.Origin = ids[:last], ids[last]
+	}
+}
+
+// FromBackup returns c as a cluster whose history is a backup's.
+func (c Cluster) FromBackup() Cluster {
+	c.Origin = c.ID &^ 1
+	return c
 }
 
 // Replaces reports whether a node of the other cluster has been left behind by c.
@@ -44,7 +64,7 @@ func (c Cluster) Replaces(other ID) bool {
 func NewCluster(replaced ...Cluster) Cluster {
 	var random [8]byte
 	rand.Read(random[:])
-	return Cluster{ID(binary.BigEndian.Uint64(random[:]) | 1), lineage(replaced)}
+	return Cluster{ID: ID(binary.BigEndian.Uint64(random[:]) | 1), Former: lineage(replaced)}
 }
 
 // backupBits are the part of a restored cluster's id that comes from its backup.
@@ -56,7 +76,7 @@ func RestoredCluster(head format.Head, lastWorking Cluster) Cluster {
 	c := NewCluster(lastWorking)
 	sum := format.BlockHash(codec.Encode(&head))
 	c.ID = c.ID&^backupBits | ID(binary.BigEndian.Uint64(sum[:]))&backupBits
-	return c
+	return c.FromBackup()
 }
 
 // IsSibling reports whether other was restored from the same backup as c, and is not known to be of an earlier restore.

@@ -1,6 +1,8 @@
 package rebuild
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -54,5 +56,28 @@ func TestAClusterCanBeStoredHoweverOftenItWasRebuilt(t *testing.T) {
 	}
 	if err := codec.Decode(codec.Encode(&c), &read); err != nil || read.ID != c.ID {
 		t.Errorf("it is read as %v: %v", read.ID, err)
+	}
+}
+
+func TestAClusterKeepsItsOriginOnTheWire(t *testing.T) {
+	rebuilt := NewCluster(NewCluster())
+	for _, c := range []Cluster{{}, rebuilt, rebuilt.FromBackup(), RestoredCluster(format.Head{Size: 1}, Cluster{})} {
+		var got Cluster
+		if err := codec.Decode(codec.Encode(&c), &got); err != nil || got.Origin != c.Origin || !slices.Equal(got.Former, c.Former) {
+			t.Errorf("%+v comes back as %+v: %v", c, got, err)
+		}
+	}
+}
+
+func TestOnlyAPlanFromABackupHasANewOrigin(t *testing.T) {
+	node := format.Node{State: format.NodeActive}
+	restored := NewCluster().FromBackup()
+	has := Report{Cluster: restored, LastWorking: NewCluster(restored).FromBackup(), Listed: []format.Node{node}}
+	survivors, backup := &Survey{Source: new(Site)}, new(Survey)
+	if err := errors.Join(survivors.makePlan(node, has), backup.PlanFromBackup(node, has)); err != nil {
+		t.Fatal(err)
+	}
+	if kept, drawn := survivors.Plan.Cluster.Origin, backup.Plan.Cluster.Origin; kept != restored.Origin || drawn == kept || drawn == 0 {
+		t.Errorf("from the origin %v, survivors come to %v, and a backup to %v", restored.Origin, kept, drawn)
 	}
 }

@@ -236,7 +236,11 @@ func (s *Survey) makePlan(source format.Node, has Report) error {
 			leftOut = append(leftOut, n.ID)
 		}
 	}
-	s.Plan = Plan{NewCluster(replaced...), has.Head, has.Policy, has.Listed, nodes, voters, leftOut}
+	cluster := NewCluster(replaced...)
+	if cluster.Origin = has.Cluster.Origin; s.Source == nil {
+		cluster = cluster.FromBackup()
+	}
+	s.Plan = Plan{cluster, has.Head, has.Policy, has.Listed, nodes, voters, leftOut}
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,8 +68,8 @@ func Init(fs vfs.FS, folder string, owner format.PublicKey) error {
 		return err
 	}
 	dir := fs.PathJoin(folder, packsFolder)
-	if hasPacks(fs, folder) {
-		return fmt.Errorf("%s has blocks that may be another node's, and would be freed as garbage: move it aside first", dir)
+	if isUsed, err := hasPacks(fs, folder); isUsed || err != nil {
+		return cmp.Or(err, fmt.Errorf("%s has blocks that may be another node's, and would be freed as garbage: move it aside first", dir))
 	}
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -85,21 +86,19 @@ func RoomIfEmpty(fs vfs.FS, folder string, owner format.PublicKey) (int64, error
 	if _, err := readLabel(fs, folder, owner); err != nil {
 		return 0, err
 	}
-	if hasPacks(fs, folder) {
-		return 0, fmt.Errorf("it is not empty: move %s aside, and give it 'forkguard node init-disk'", fs.PathJoin(folder, packsFolder))
+	if isUsed, err := hasPacks(fs, folder); isUsed || err != nil {
+		return 0, cmp.Or(err, fmt.Errorf("it is not empty: move %s aside, and give it 'forkguard node init-disk'", fs.PathJoin(folder, packsFolder)))
 	}
 	free, size := spaceOf(fs, folder)
 	return max(free-Reserve(size), 0), nil
 }
 
-func hasPacks(fs vfs.FS, folder string) bool {
-	names, _ := fs.List(fs.PathJoin(folder, packsFolder))
-	for _, name := range names {
-		if strings.Contains(name, ".pack") {
-			return true
-		}
+func hasPacks(fs vfs.FS, folder string) (bool, error) {
+	names, err := fs.List(fs.PathJoin(folder, packsFolder))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
 	}
-	return false
+	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, ".pack") }), err
 }
 
 func writeSynced(fs vfs.FS, path string, data []byte) error {

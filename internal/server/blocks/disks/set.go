@@ -26,7 +26,10 @@ type Config struct {
 	Home    string
 	Folders []string // of the further disks
 	Owner   format.PublicKey
-	Logger  *slog.Logger
+	// Origin is that of the node's history. A disk with the blocks of another stays out, unless that is in TakenOver.
+	Origin    Origin
+	TakenOver []Origin
+	Logger    *slog.Logger
 }
 
 // A Set is safe for concurrent use. Its methods do what those of a [pack.Store] do.

@@ -31,10 +31,10 @@ func (s *Set) open(place int) (*member, error) {
 		if m.id, err = readLabel(fs, folder, s.config.Owner); err != nil {
 			return err
 		}
-		if err := writeSynced(fs, fs.PathJoin(dir, "probe"), []byte{0}); !isFull(err) {
+		if err := writeSynced(fs, fs.PathJoin(dir, "probe"), []byte{0}); err != nil && !isFull(err) {
 			return err
 		}
-		return nil
+		return s.config.claim(folder)
 	})
 	if err == nil {
 		err = s.check(m)
