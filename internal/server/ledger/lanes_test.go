@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -103,9 +102,6 @@ func (s *specification) apply(items []epoch.Item) {
 	for i := range items {
 		unplaced += len(items[i].Entries)
 	}
-	var foreseeing sync.WaitGroup
-	defer foreseeing.Wait()
-	foreseeing.Go(func() { s.ledger.Writer.Foresee(items) })
 	for _, e := range s.ledger.Writer.Apply(s.ledger.History.Tip().Size(), items) {
 		unplaced -= len(e.Counted)
 		var w merkle.Walk

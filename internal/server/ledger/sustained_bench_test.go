@@ -136,20 +136,15 @@ func (s *sustained) makeEntries(ctx context.Context, m *mix, entries chan<- []ep
 func (s *sustained) applyEntries(entries <-chan []epoch.Item, replays chan<- *epoch.Epoch) {
 	defer close(replays)
 	due, told, recent := time.Now(), time.Now(), time.Duration(0)
-	for next := <-entries; next != nil; {
-		items, interval := next, time.Duration(0)
+	for items := range entries {
 		if *offeredRate > 0 {
-			interval = time.Duration(*entryUpdates) * time.Second / time.Duration(*offeredRate)
-			due = due.Add(interval)
+			due = due.Add(time.Duration(*entryUpdates) * time.Second / time.Duration(*offeredRate))
 			time.Sleep(time.Until(due))
 			s.behind = max(s.behind, time.Since(due))
 			if recent = max(recent, time.Since(due)); time.Since(told) > 30*time.Second {
 				fmt.Printf("%d updates so far, and lately up to %d ms behind\n", s.updates.Load(), recent.Milliseconds())
 				recent, told = 0, time.Now()
 			}
-		}
-		if next = <-entries; time.Since(due) >= interval { // it waits already
-			go s.Writer.Foresee(next)
 		}
 		if horizon := s.horizon.Swap(0); horizon > 0 {
 			items[0].Limits = &epoch.Limits{Horizon: horizon}

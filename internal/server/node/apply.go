@@ -20,14 +20,12 @@ const (
 	// shareBytes of items are worth handing to another goroutine.
 	shareBytes  = 8 << 10
 	maxDecoders = 4
-	// An item of no more than leastUpdateBytes has nothing that is worth foreseeing.
-	leastUpdateBytes = 256
 )
 
 // Apply, Durable, Snapshot and Restore are the log's view of the ledger.
 func (r *replica) Apply(index uint64, encoded [][]byte) {
 	defer r.node.meters.Apply.Since(time.Now())
-	b, entry := r.current.Load(), r.foreseen.take(index, encoded)
+	b, entry := r.current.Load(), decodeEntry(encoded)
 	b.zones.applying(index, &entry)
 	endMarkers := func() {
 		for _, m := range entry.markers {
@@ -60,45 +58,6 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	if slices.ContainsFunc(epochs, r.outrunsFlushes) {
 		b.ledger.Saver.MakeRoom(r.checkpoint)
 	}
-}
-
-// foresee has an entry decoded, and the pages that it needs read, while the one before it is applied.
-func (r *replica) foresee(index uint64, encoded [][]byte) {
-	if !slices.ContainsFunc(encoded, func(item []byte) bool { return len(item) > leastUpdateBytes }) {
-		return
-	}
-	decode := r.foreseen.add(index, encoded)
-	r.running.Go(func() {
-		entry := decode()
-		if r.ledgerInUse.TryRLock() {
-			defer r.ledgerInUse.RUnlock()
-			r.current.Load().ledger.Writer.Foresee(entry.items)
-		}
-	})
-}
-
-// foreseenEntries are the next two at most. They belong to the goroutine that applies.
-type foreseenEntries [2]struct {
-	index  uint64
-	decode func() logEntry
-}
-
-// add returns what decodes an entry, once, on whichever goroutine is first.
-func (f *foreseenEntries) add(index uint64, encoded [][]byte) func() logEntry {
-	slot := &f[index%uint64(len(f))]
-	slot.index, slot.decode = index, sync.OnceValue(func() logEntry { return decodeEntry(encoded) })
-	return slot.decode
-}
-
-// take returns an entry, foreseen or not.
-func (f *foreseenEntries) take(index uint64, encoded [][]byte) logEntry {
-	slot := &f[index%uint64(len(f))]
-	decode := slot.decode
-	if decode == nil || slot.index != index {
-		return decodeEntry(encoded)
-	}
-	slot.decode = nil
-	return decode()
 }
 
 // outrunsFlushes reports whether an epoch leaves the tree so little memory that the next must wait for a flush.

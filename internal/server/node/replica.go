@@ -45,7 +45,6 @@ type replica struct {
 	close              func() error
 	markers            markers
 	generations        *generations
-	foreseen           foreseenEntries
 	awaitingCheckpoint atomic.Bool           // applying waits for a checkpoint
 	stalled            atomic.Pointer[error] // why that checkpoint has failed, if it has
 
@@ -98,7 +97,7 @@ func (n *Node) openReplica() (*replica, error) {
 		SaveVoters: func(last []format.NodeID, committed raftlog.CommittedVoters) error {
 			return n.membership.saveVotersOf(n.cluster.ID, last, committed)
 		},
-		Foresee: r.foresee, Unpack: n.keepBlocks, SyncParcels: n.blocks.Sync,
+		Unpack: n.keepBlocks, SyncParcels: n.blocks.Sync,
 	})
 	r.log.Store(log)
 	r.membersMu.Unlock()

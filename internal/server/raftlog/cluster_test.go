@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -86,15 +85,6 @@ type testMachine struct {
 	mu           sync.Mutex
 	now, durable state
 	saved        time.Time
-
-	foreseen map[uint64][][]byte // belongs to the goroutine that applies
-}
-
-func (m *testMachine) foresee(index uint64, items [][]byte) {
-	if now, _ := m.states(); index <= now.Index {
-		m.node.c.t.Errorf("entry %d was foreseen after it had been applied", index)
-	}
-	m.foreseen[index] = items
 }
 
 func (m *testMachine) Apply(index uint64, items [][]byte) {
@@ -102,10 +92,6 @@ func (m *testMachine) Apply(index uint64, items [][]byte) {
 	defer m.jam.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if foreseen, ok := m.foreseen[index]; ok && !slices.EqualFunc(foreseen, items, bytes.Equal) {
-		m.node.c.t.Errorf("entry %d is not what was foreseen", index)
-	}
-	delete(m.foreseen, index)
 	h := sha256.New()
 	h.Write(m.now.Chain[:])
 	for _, item := range items {
@@ -255,10 +241,9 @@ func (c *cluster) start(nodes ...*testNode) {
 }
 
 func (n *testNode) open(config Config) *Log {
-	n.machine = &testMachine{node: n, now: n.durable, durable: n.durable, foreseen: map[uint64][][]byte{}}
+	n.machine = &testMachine{node: n, now: n.durable, durable: n.durable}
 	config.Dir, config.Self, config.Founders, config.Machine = n.dir, n.ID, n.c.founders, n.machine
 	machine := n.machine
-	config.Foresee = machine.foresee
 	config.Digest = func() []byte {
 		now, _ := machine.states()
 		return now.Chain[:]

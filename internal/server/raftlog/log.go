@@ -77,8 +77,6 @@ type Config struct {
 	Partial bool
 	// Refusal, unless empty, is why this node must take no part in the log. The log is then read, and stays stopped.
 	Refusal string
-	// Foresee, if set, is shown a committed entry that waits behind another, just before that one's Apply and on its goroutine.
-	Foresee func(index uint64, items [][]byte)
 	// Failed is called if Raft gives up, after which only a restart helps. It must not wait or call the Log.
 	Failed func(error)
 

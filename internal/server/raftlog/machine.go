@@ -119,10 +119,7 @@ func (l *Log) applyLoop() {
 }
 
 func (l *Log) apply(list []*pb.Entry) {
-	for i, e := range list {
-		if i+1 < len(list) && l.cfg.Foresee != nil {
-			l.cfg.Foresee(list[i+1].GetIndex(), bareItemsOf(list[i+1]))
-		}
+	for _, e := range list {
 		if it := l.unpack(e); len(it) > 0 {
 			if l.cfg.SetTerm != nil {
 				l.cfg.SetTerm(e.GetTerm())

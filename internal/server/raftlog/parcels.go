@@ -114,15 +114,6 @@ func (l *Log) unpack(entry *pb.Entry) items {
 	return bare
 }
 
-// bareItemsOf returns what unpack does, and delivers nothing.
-func bareItemsOf(entry *pb.Entry) items {
-	bare := itemsOf(entry)
-	for i := range bare {
-		bare[i] = openEnvelope(bare[i]).item
-	}
-	return bare
-}
-
 // SalvageParcels makes durable those of the entries that the Machine has not applied, and may never: it is
 // about to skip them for a snapshot, or the log to be replaced. Whoever gives the state may have been a learner then.
 func (l *Log) SalvageParcels() error {

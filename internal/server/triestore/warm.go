@@ -182,7 +182,7 @@ func (p *probe) read(pages *pageFile) bool {
 	return err == nil
 }
 
-// prefetch finishes some probes on other goroutines: while reads are slow, on as many as there are places for. A caller that waits helps.
+// prefetch finishes some probes on as many goroutines as there are places for. A caller that waits is one of them.
 func (v *Version) prefetch(cold []probe, waits bool) {
 	var taken atomic.Int64
 	var unfinished sync.WaitGroup
@@ -195,11 +195,7 @@ func (v *Version) prefetch(cold []probe, waits bool) {
 			unfinished.Done()
 		}
 	}
-	helpers := len(cold)
-	if helpers > 1 && !v.pages.isSlow() {
-		helpers = 1
-	}
-	for started := 0; started < helpers && taken.Load() < int64(len(cold)) && v.pages.takePlace(); started++ {
+	for started := 0; started < len(cold) && taken.Load() < int64(len(cold)) && v.pages.takePlace(); started++ {
 		v.pin()
 		v.pages.prefetching.Go(func() {
 			defer func() { <-v.pages.prefetchers; v.End() }()

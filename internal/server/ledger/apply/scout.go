@@ -11,13 +11,6 @@ import (
 // maxAheadWeight keeps what has been opened ahead near the size of a core's cache.
 const maxAheadWeight = 128
 
-// Foresee begins to read the pages that some items will need. Any goroutine may call it, also while others are applied.
-func (wr *Writer) Foresee(items []epoch.Item) {
-	if wr.tree.PageStats().Bytes > 0 {
-		wr.history.Tip().Version.Hint(waysOf(structuresOf(items)...))
-	}
-}
-
 // openAhead has lanes open what the first of some structures will look at, and returns how many those are. It
 // stops where the epoch is likely to end, since the next one has a walk of its own.
 func (b *epochBuilder) openAhead(structures []*format.Structure) (count int) {
