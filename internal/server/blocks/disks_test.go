@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,8 +26,9 @@ import (
 // A rack is a node's disks /a and /b beside its /blocks. Each can be given a fault.
 type rack struct {
 	vfs.FS
-	memory *vfs.MemFS
-	faults sync.Map // of func(errorfs.Op) error, by folder
+	memory  *vfs.MemFS
+	faults  sync.Map    // of func(errorfs.Op) error, by folder
+	areFull atomic.Bool // the further ones
 }
 
 func newRack(memory *vfs.MemFS) *rack {
@@ -40,7 +42,10 @@ func newRack(memory *vfs.MemFS) *rack {
 	return r
 }
 
-func (r *rack) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (r *rack) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if r.areFull.Load() && len(path) == len("/a") {
+		return vfs.DiskUsage{TotalBytes: 1 << 30}, nil
+	}
 	return vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30}, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
@@ -91,20 +92,32 @@ func (s *Store) followDisks(roster []disks.ID) {
 }
 
 func (s *Store) tidyLoop(wanted <-chan struct{}) {
-	for pause := s.timing.repairGap; ; {
+	for pause := s.timing.repairGap; s.sleep(pause); {
+		if pause = s.timing.repairGap; s.isRefilling() { // which comes first, and may make more to tidy
+			continue
+		}
+		if pause /= 10; !s.tidy() {
+			s.awaitUntidiness(wanted)
+		}
+	}
+}
+
+// awaitUntidiness returns early if the further disks have gained room for some of the blocks beside the log.
+func (s *Store) awaitUntidiness(wanted <-chan struct{}) {
+	review := time.After(s.timing.review)
+	for least := s.disk.RoomBesideHome(); ; {
 		select {
-		case <-time.After(pause):
+		case <-time.After(s.timing.repairGap):
+		case <-review:
+			return
 		case <-wanted:
+			return
 		case <-s.ctx.Done():
 			return
 		}
-		switch {
-		case s.isRefilling(): // which comes first, and may make more to tidy
-			pause = s.timing.repairGap
-		case s.tidy():
-			pause = s.timing.repairGap / 10
-		default:
-			pause = s.timing.review
+		room := s.disk.RoomBesideHome()
+		if least = min(least, room); room-least >= format.MaxBlock && s.disk.HomeHasBlocks() {
+			return
 		}
 	}
 }

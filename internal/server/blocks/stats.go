@@ -56,7 +56,7 @@ func (s *Store) Stats() Stats {
 
 func (s *Store) drained(blocks int64) bool {
 	v := s.members.Load()
-	if !v.leaving || blocks > 0 {
+	if !v.leaving || blocks > 0 || !s.disk.Whole() {
 		return false
 	}
 	// What is in the object store can be read only through a node that has S3.

@@ -422,7 +422,8 @@ func (s Stats) Drained() bool {
 }
 
 func (s Stats) cannotDrain() bool {
-	return (s.Blocks.DiskHangs || s.Log.DiskFails) && !s.History.Needed && !s.Blocks.LastWithS3
+	hasOnlyADiskThatIsOut := s.Blocks.Blocks == 0 && s.disksOut() != "" && !slices.Contains(s.Log.Voters, s.ID)
+	return (s.Blocks.DiskHangs || s.Log.DiskFails || hasOnlyADiskThatIsOut) && !s.History.Needed && !s.Blocks.LastWithS3
 }
 
 // Ready reports whether the node serves, and could take the place of another that is lost.

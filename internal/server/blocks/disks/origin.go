@@ -23,24 +23,24 @@ const (
 )
 
 // claim records the set's origin on a disk, and fails if that has the blocks of another.
-func (c Config) claim(folder string) error {
-	path := c.FS.PathJoin(folder, packsFolder, originFile)
-	origin, err := readOrigin(c.FS, path)
+func (c Config) claim(disk vfs.FS, folder string) error {
+	path := disk.PathJoin(folder, packsFolder, originFile)
+	origin, err := readOrigin(disk, path)
 	if err != nil || origin == c.Origin {
 		return err
 	}
-	isUsed, err := hasPacks(c.FS, folder)
+	isUsed, err := hasPacks(disk, folder)
 	if err != nil {
 		return err
 	}
 	if isUsed && !slices.Contains(c.TakenOver, origin) {
 		return fmt.Errorf("its blocks are from the other side of a restore, and this history would free those that it lacks: "+
-			"move %s aside, and give the disk 'forkguard node init-disk'", c.FS.PathDir(path))
+			"move %s aside, and give the disk 'forkguard node init-disk'", disk.PathDir(path))
 	}
-	if err := writeSynced(c.FS, path+".new", fmt.Appendf(nil, originFormat, uint64(c.Origin))); err != nil {
+	if err := writeSynced(disk, path+".new", fmt.Appendf(nil, originFormat, uint64(c.Origin))); err != nil {
 		return err
 	}
-	return cmp.Or(c.FS.Rename(path+".new", path), syncDir(c.FS, c.FS.PathDir(path)))
+	return cmp.Or(disk.Rename(path+".new", path), syncDir(disk, disk.PathDir(path)))
 }
 
 func readOrigin(fs vfs.FS, path string) (origin Origin, err error) {

@@ -1,13 +1,13 @@
 // Package disks joins a node's pack stores into one: that in its data folder, called its home, and one on each further disk.
 //
 //   - A disk that fails is left out whole, so its blocks are absent. It is tried again until it works.
+//   - No call waits for a disk that is out, and one that hangs puts it out: see guard.
 //   - The home is never left out. It shares its disk with the log, so it takes only the blocks that no other has room for.
 //   - A block may be on two disks for a while. It moves only to a later one, and lookups go from the first to the last, so they miss none.
 package disks
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -34,11 +34,12 @@ type Config struct {
 
 // A Set is safe for concurrent use. Its methods do what those of a [pack.Store] do.
 type Set struct {
-	config  Config
-	home    *member
-	now     atomic.Pointer[view]
-	changes chan struct{}
-	inUse   sync.Map // the folder of each ID whose packs are open
+	config     Config
+	home       *member
+	now        atomic.Pointer[view]
+	changes    chan struct{}
+	inUse      sync.Map       // the member of each ID whose packs are open
+	stuckLooks []atomic.Int64 // for each folder
 
 	changing sync.Mutex
 	ctx      context.Context // ends at Close
@@ -53,7 +54,7 @@ type member struct {
 	id         ID
 	cameBack   time.Time // with blocks, after Open; or zero. It has forgotten the uses before that
 	free, size atomic.Int64
-	lost       chan struct{}
+	disk       *guard // nil for the home
 }
 
 // A view is the set at one moment. It never changes.
@@ -67,7 +68,8 @@ type view struct {
 
 // Open fails only for the home. Of the other disks, see [Set.Disks].
 func Open(c Config) (*Set, error) {
-	s := &Set{config: c, changes: make(chan struct{}, 1)}
+	s := &Set{config: c, changes: make(chan struct{}, 1), stuckLooks: make([]atomic.Int64, len(c.Folders))}
+	s.now.Store(new(view))
 	found := make([]*member, len(c.Folders))
 	troubles := make([]error, len(c.Folders))
 	var opening sync.WaitGroup
@@ -98,8 +100,8 @@ func Open(c Config) (*Set, error) {
 // Close makes everything durable. Later calls fail.
 func (s *Set) Close() error {
 	s.stop()
-	hung := unlessHung(func() error { s.watching.Wait(); return nil })
-	return errors.Join(hung, s.onAll(s.working(), (*member).Close))
+	s.watching.Wait()
+	return s.onAll(s.working(), (*member).Close)
 }
 
 func (s *Set) working() []*member { return s.now.Load().working }

@@ -15,41 +15,52 @@ const (
 	checkEvery = 250 * time.Millisecond
 	// A disk that is out is tried again after firstRetry. Each relapse doubles that, since it costs a refill.
 	firstRetry, lastRetry = time.Second, time.Hour
-	hangLimit             = 30 * time.Second
+	// stuckPause is added to the pause between looks at a folder for each that still hangs, since those keep a thread each.
+	stuckPause = 2 * time.Second
 )
 
-var (
-	errHangs    = errors.New("it hangs")
-	errReplaced = errors.New("another disk has been mounted there")
-)
+var errReplaced = errors.New("another disk has been mounted there")
 
 func (s *Set) open(place int) (*member, error) {
-	fs, folder := s.config.FS, s.config.Folders[place]
-	m := &member{place: place, lost: make(chan struct{})}
-	dir := fs.PathJoin(folder, packsFolder)
-	err := unlessHung(func() (err error) {
-		if m.id, err = readLabel(fs, folder, s.config.Owner); err != nil {
-			return err
-		}
-		if err := writeSynced(fs, fs.PathJoin(dir, "probe"), []byte{0}); err != nil && !isFull(err) {
-			return err
-		}
-		return s.config.claim(folder)
-	})
+	m := &member{place: place, disk: newGuard(s.config.FS)}
+	m.disk.onHang = func() { s.lose(m, errHangs) }
+	folder := s.config.Folders[place]
+	var err error
+	if m.id, err = s.look(place); err != nil {
+		return nil, err
+	}
+	if err := s.reserve(m); err != nil {
+		return nil, err
+	}
+	dir := m.disk.PathJoin(folder, packsFolder)
+	if err = writeSynced(m.disk, m.disk.PathJoin(dir, "probe"), []byte{0}); err == nil || isFull(err) {
+		err = s.config.claim(m.disk, folder)
+	}
 	if err == nil {
 		err = s.check(m)
 	}
 	if err == nil {
-		err = s.reserve(m)
+		m.Store, err = pack.Open(m.disk, dir)
 	}
 	if err != nil {
-		return nil, err
-	}
-	if m.Store, err = pack.Open(fs, dir); err != nil {
-		s.inUse.Delete(m.id)
+		s.release(m)
 		return nil, err
 	}
 	return m, nil
+}
+
+// look reads the label of whatever is at a folder now.
+func (s *Set) look(place int) (ID, error) {
+	disk := newGuard(s.config.FS)
+	id, err := readLabel(disk, s.config.Folders[place], s.config.Owner)
+	if disk.hasEnded() {
+		s.stuckLooks[place].Add(1)
+		go func() {
+			disk.calls.Wait()
+			s.stuckLooks[place].Add(-1)
+		}()
+	}
+	return id, err
 }
 
 // reserve keeps two stores from writing one folder under two names, which their locks do not within a process.
@@ -58,16 +69,27 @@ func (s *Set) reserve(m *member) error {
 	if id, _ := readLabelIn(s.config.FS, s.config.Home, s.config.Owner); id == m.id {
 		return errors.New("it is the node's data folder: take it out of the settings")
 	}
-	if other, isTaken := s.inUse.LoadOrStore(m.id, s.config.Folders[m.place]); isTaken {
-		return fmt.Errorf("it is the same disk as %s, or a copy of it: mount another there, or take it out of the settings", other)
+	other, isTaken := s.inUse.LoadOrStore(m.id, m)
+	switch other := other.(*member); {
+	case !isTaken:
+		return nil
+	case other.isLost():
+		return errHangs
+	default:
+		return fmt.Errorf("it is the same disk as %s, or a copy of it: mount another there, or take it out of the settings", s.config.Folders[other.place])
 	}
-	return nil
 }
 
-// release closes a disk that has been lost, which lets it be unmounted or opened again.
+// release closes a disk that has been lost, which lets it be unmounted. It can be opened again once no call to it is left.
 func (s *Set) release(m *member) {
-	m.Close()
-	s.inUse.Delete(m.id)
+	m.disk.end()
+	go func() {
+		if m.Store != nil {
+			m.Close()
+		}
+		m.disk.calls.Wait()
+		s.inUse.Delete(m.id)
+	}()
 }
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
@@ -78,23 +100,21 @@ func lacksDescriptors(err error) bool {
 
 // check goes by the disk's path, since its open files outlast a lazy unmount or a deletion. It also notes the free space.
 func (s *Set) check(m *member) error {
-	return unlessHung(func() error {
-		folder := s.config.Folders[m.place]
-		id, err := readLabel(s.config.FS, folder, s.config.Owner)
-		if lacksDescriptors(err) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if id != m.id {
-			return errReplaced
-		}
-		free, size := spaceOf(s.config.FS, folder)
-		m.free.Store(free)
-		m.size.Store(size)
+	folder := s.config.Folders[m.place]
+	id, err := readLabel(m.disk, folder, s.config.Owner)
+	if lacksDescriptors(err) {
 		return nil
-	})
+	}
+	if err != nil {
+		return err
+	}
+	if id != m.id {
+		return errReplaced
+	}
+	free, size := spaceOf(m.disk, folder)
+	m.free.Store(free)
+	m.size.Store(size)
+	return nil
 }
 
 // watch follows one folder until Close. m is nil while that is out.
@@ -143,8 +163,8 @@ func (s *Set) awaitLoss(m *member) bool {
 
 // awaitRetry returns early for a new disk, and false if the set is closed first.
 func (s *Set) awaitRetry(place int, formerID ID, retry time.Duration) bool {
-	for end := time.Now().Add(retry); s.sleep(firstRetry); {
-		id, err := readLabel(s.config.FS, s.config.Folders[place], s.config.Owner)
+	for end := time.Now().Add(retry); s.sleep(firstRetry + stuckPause*time.Duration(s.stuckLooks[place].Load())); {
+		id, err := s.look(place)
 		if err == nil && id != formerID || !time.Now().Before(end) {
 			return true
 		}
@@ -161,22 +181,16 @@ func (s *Set) sleep(d time.Duration) bool {
 	}
 }
 
-func (m *member) isLost() bool {
-	select {
-	case <-m.lost:
-		return true
-	default:
-		return false
-	}
-}
+func (m *member) isLost() bool { return m.disk != nil && m.disk.hasEnded() }
 
+// lose also takes a disk that has yet to be admitted.
 func (s *Set) lose(m *member, why error) {
 	isNews := false
 	s.change(func(v *view) {
-		if isNews = !m.isLost(); !isNews {
+		m.disk.end()
+		if isNews = slices.Contains(v.working, m); !isNews {
 			return
 		}
-		close(m.lost)
 		v.working = slices.DeleteFunc(v.working, func(other *member) bool { return other == m })
 		v.troubles[m.place] = why
 		v.losses++
@@ -222,27 +236,18 @@ func (s *Set) announce() {
 	}
 }
 
-// unlessHung gives up on work after hangLimit, and leaves it running.
-func unlessHung(work func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- work() }()
-	select {
-	case err := <-done:
-		return err
-	case <-time.After(hangLimit):
-		return errHangs
-	}
-}
-
-// errLost is the outcome of work on a disk that has been lost.
-var errLost = errors.New("the disk is out")
-
 // on does work that writes to one disk. Any failure but a lack of room or descriptors costs that disk its place, unless it is the home.
 func (s *Set) on(m *member, work func(*member) error) error {
 	if m == s.home {
 		return work(m)
 	}
-	err := unlessHung(func() error { return work(m) })
+	done := make(chan error, 1)
+	go func() { done <- work(m) }() // its advice to the kernel passes no guard
+	var err error
+	select {
+	case err = <-done:
+	case <-m.disk.ended:
+	}
 	if err != nil && !isFull(err) && !lacksDescriptors(err) && s.ctx.Err() == nil {
 		s.lose(m, err)
 	}

@@ -28,6 +28,17 @@ func spaceOf(fs vfs.FS, path string) (free, size int64) {
 // room returns how many bytes one of the further disks may still take.
 func (m *member) room() int64 { return m.free.Load() - Reserve(m.size.Load()) }
 
+// RoomBesideHome returns how many bytes the further disks may still take.
+func (s *Set) RoomBesideHome() (room int64) {
+	for _, m := range s.working()[1:] {
+		room += max(m.room(), 0)
+	}
+	return room
+}
+
+// HomeHasBlocks reports whether Tidy would move any, given room.
+func (s *Set) HomeHasBlocks() bool { return s.home.Count() > 0 }
+
 // Fits reports whether some disk has room for so many bytes, beyond its reserve.
 func (s *Set) Fits(bytes int) bool {
 	if s.pick(int64(bytes), nil) != s.home {
