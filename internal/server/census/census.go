@@ -42,7 +42,7 @@ type Census struct {
 	Config
 	history History
 	asked   chan struct{}
-	counted atomic.Uint64 // blocks, ever
+	counted atomic.Uint64 // blocks and other steps of a walk, ever
 
 	mu        sync.Mutex
 	begun     uint64 // numbers the counts that were asked for

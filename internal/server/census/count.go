@@ -143,7 +143,11 @@ func (c *Census) contents(ctx context.Context, readIndex func(context.Context, f
 		return block, err
 	}
 	return func(pace func() error, visit contents.ContentFunc) error {
-		return c.history.ServedContents(get, pace, visit)
+		step := func() error {
+			c.counted.Add(1)
+			return pace()
+		}
+		return c.history.ServedContents(get, step, visit)
 	}
 }
 

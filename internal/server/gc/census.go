@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"time"
 
 	"forkguard.dev/forkguard/internal/server/ledger/contents"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
@@ -14,7 +15,12 @@ import (
 // ServedContents is the ledger's, and keeps rounds from pruning meanwhile. It passes over history that
 // no node has, or no node could be removed until that had expired.
 func (c *Collector) ServedContents(get store.BlockFunc, pace func() error, visit contents.ContentFunc) error {
-	c.pruning.Lock()
+	for steps := c.pruneSteps.Load(); !c.pruning.TryLock(); time.Sleep(awaitEvery) {
+		if now := c.pruneSteps.Load(); now != steps { // its progress is the count's
+			steps = now
+			pace()
+		}
+	}
 	defer c.pruning.Unlock()
 	if err := c.Ledger.Lister.ServedContentsThrough(get, pace, visit); !errors.Is(err, store.ErrLost) {
 		return err

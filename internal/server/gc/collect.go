@@ -64,11 +64,12 @@ type Collector struct {
 	swept        sweptState
 	growth       growth
 	slowdown     slowdown
-	last         moment      // of the last round
-	lastChain    cold.Chain  // at the last round; a reader or a backup may still be using it
-	nextPrune    time.Time   // see pruneCooled
-	scratchFrom  uint64      // scratch files are kept if a state of this size or a later one has them
-	pruning      sync.Mutex  // keeps a count's walk and Prune apart
+	last         moment     // of the last round
+	lastChain    cold.Chain // at the last round; a reader or a backup may still be using it
+	nextPrune    time.Time  // see pruneCooled
+	scratchFrom  uint64     // scratch files are kept if a state of this size or a later one has them
+	pruning      sync.Mutex // keeps a count's walk and Prune apart
+	pruneSteps   atomic.Uint64
 	fencedPolicy format.Hash // see Fence
 }
 
@@ -173,7 +174,7 @@ func (c *Collector) pruneCooled(ctx context.Context) {
 	if began.Before(c.nextPrune) || !c.Ledger.Pruner.HasCooled() || !c.pruning.TryLock() {
 		return
 	}
-	_, err := c.Ledger.Pruner.Prune(reach.NewPacer(ctx))
+	_, err := c.prune(reach.NewPacer(ctx))
 	c.pruning.Unlock()
 	if err == nil {
 		err = c.Ledger.Pruner.Compact(ctx)
@@ -184,6 +185,14 @@ func (c *Collector) pruneCooled(ctx context.Context) {
 		rest = max(rest, retryAfter)
 	}
 	c.nextPrune = time.Now().Add(rest)
+}
+
+// prune is called under the lock.
+func (c *Collector) prune(pace func() error) (int, error) {
+	return c.Ledger.Pruner.Prune(func() error {
+		c.pruneSteps.Add(1)
+		return pace()
+	})
 }
 
 func (c *Collector) lastDone() time.Time {
@@ -229,7 +238,7 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 	}
 	chain := c.Ledger.History.Chain()
 	c.pruning.Lock()
-	pruned, err := c.Ledger.Pruner.Prune(pace)
+	pruned, err := c.prune(pace)
 	c.pruning.Unlock()
 	freed := 0
 	if err == nil && last.size > 0 {

@@ -67,6 +67,12 @@ func (m *Cache[K, V]) shrink(bytes int) {
 	}
 }
 
+func (m *Cache[K, V]) clear() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.shrink(0)
+}
+
 // age empties a memo that nobody has used for a while.
 func (m *Cache[K, V]) age() {
 	m.mu.Lock()

@@ -3,13 +3,12 @@ package archive
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -30,8 +29,6 @@ const (
 	hashedAtOnce, outlinedAtOnce = 1 << 20, 1 << 16
 	// An outline takes about outlineLeafBytes for each leaf.
 	outlineLeafBytes = 16
-	// keptPartBytes is enough for the parts that one epoch looks at.
-	keptPartBytes = 16 << 20
 )
 
 // A hugeDir is such a directory.
@@ -39,9 +36,15 @@ type hugeDir struct {
 	*oldDirs
 	dir        format.Stamp
 	checkpoint uint64
-	undo       [][]byte // the first pages, which lie over the layers at the checkpoint
+	undo       *spool   // the first pages, which lie over the layers at the checkpoint
 	stored     [][]byte // the keys of the others, in the order of EachPage
 	bytes      int      // in all of them
+
+	adding    sync.Mutex
+	parts     []*hugePart
+	pageBytes atomic.Int64 // that have been read for its parts
+	packing   sync.Once
+	packed    atomic.Pointer[spool] // see pack
 }
 
 // An itemPlace is an index into the pages of a hugeDir, and an offset in that page.
@@ -57,14 +60,14 @@ type hashedItem struct {
 func (i hashedItem) isRemoval() bool { return i.hash == format.Hash{} }
 
 // openHuge is Open for such a directory.
-func (o *oldDirs) openHuge(stub *merkle.Node, dir format.Stamp) error {
+func (o *oldDirs) openHuge(walk *merkle.Arena, stub *merkle.Node, dir format.Stamp) error {
 	o.past.views.outlining.Lock()
 	defer o.past.views.outlining.Unlock()
 	var d *hugeDir
 	var whole outline
 	err := o.reading(func(r *Rewind) (err error) {
 		d = &hugeDir{oldDirs: o, dir: dir, checkpoint: r.Checkpoint}
-		if d.undo, err = r.pages(dir); err == nil {
+		if d.undo, err = newSpool(r.Layer(dir), o.past.hugeDirBytes(), o.past.db.Options); err == nil {
 			whole, err = d.outlineRange(format.Tag{}, 0, 0)
 		}
 		return err
@@ -73,16 +76,12 @@ func (o *oldDirs) openHuge(stub *merkle.Node, dir format.Stamp) error {
 		return err
 	}
 	if whole.branch == nil { // nearly all of its items have been replaced
-		return d.partOf(whole.few).Open(nil, stub, 0)
+		return d.partOf(whole.few).Open(walk, stub, 0)
 	}
 	if whole.branch.Hash() != stub.Hash() {
 		return o.explain(fmt.Errorf("directory %d does not match its hash", dir))
 	}
-	weight := whole.leaves
-	for _, page := range d.undo {
-		weight += len(page) / outlineLeafBytes
-	}
-	o.outlines.put(dir, whole.branch, weight, maxOutlined)
+	o.outlines.put(dir, whole.branch, whole.leaves+d.undo.bytesInMemory()/outlineLeafBytes, maxOutlined)
 	o.outlinedBytes += d.bytes
 	o.isHuge.Store(o.outlinedBytes > cmp.Or(o.past.db.Options.HugeDirBytes, maxListed))
 	stub.Become(whole.branch)
@@ -173,14 +172,6 @@ func (d *hugeDir) nodeOf(o outline, depth int) *merkle.Node {
 	return merkle.Stub(room.Build(leaves[:len(o.few)], depth).Hash(), d.partOf(o.few), 0)
 }
 
-func (d *hugeDir) partOf(items []hashedItem) hugePart {
-	part := hugePart{d, make([]itemPlace, len(items))}
-	for i := range items {
-		part.places[i] = items[i].itemPlace
-	}
-	return part
-}
-
 // A pass reads all pages, and hashes the items in a range of tags. Once those are more than it has room for, it only counts them.
 type pass struct {
 	prefix      format.Tag
@@ -213,7 +204,11 @@ func (p *pass) run(d *hugeDir) error {
 	}
 	d.stored = nil
 	d.bytes = 0
-	for _, page := range d.undo {
+	for number := range d.undo.len() {
+		page, err := d.undo.page(number)
+		if err != nil {
+			return cmp.Or(err, hashing.Wait())
+		}
 		add(page)
 	}
 	err := d.past.db.EachPage(d.dir, d.checkpoint, func(_ store.Layer, k, page []byte) error {
@@ -262,89 +257,4 @@ func leafHash(room *merkle.Arena, i layers.Item) format.Hash {
 		return format.Hash{}
 	}
 	return layers.ParseRecord(room, i.Tag, i.Record, nil).Hash()
-}
-
-// A hugePart is the source of one stub in a hugeDir's outline.
-type hugePart struct {
-	*hugeDir
-	places []itemPlace // in the order of their tags
-}
-
-func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) (err error) {
-	if len(p.places) == 0 {
-		return p.open(stub, p.dir, nil, depth)
-	}
-	p.mu.Lock()
-	items := p.parts[&p.places[0]]
-	p.mu.Unlock()
-	if items == nil {
-		if items, err = p.read(); err != nil {
-			return err
-		}
-		p.keep(items)
-	}
-	return p.open(stub, p.dir, items, depth)
-}
-
-func (p hugePart) keep(items []layers.Item) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.parts == nil || p.partBytes > keptPartBytes {
-		p.partBytes = 0
-		p.parts = map[*itemPlace][]layers.Item{}
-	}
-	p.parts[&p.places[0]] = items
-	for _, i := range items {
-		p.partBytes += layers.ItemBytes(i.Record)
-	}
-}
-
-func (p hugePart) read() ([]layers.Item, error) {
-	items := make([]layers.Item, len(p.places))
-	for i, at := range p.places {
-		if items[i].Record != nil {
-			continue
-		}
-		if err := p.withPage(at.page, func(page []byte) { p.takeItems(items, at.page, page) }); err != nil {
-			return nil, err
-		}
-	}
-	if !slices.ContainsFunc(items, func(i layers.Item) bool { return len(i.Record) == 0 }) {
-		return items, nil
-	}
-	if err := p.past.checkKept(p.checkpoint); err != nil && p.isRewound {
-		p.past.views.clear()
-		return nil, err
-	}
-	return nil, p.explain(layers.ErrMalformed)
-}
-
-// takeItems fills in those that are in a page.
-func (p hugePart) takeItems(items []layers.Item, number uint32, page []byte) {
-	for i, at := range p.places {
-		if at.page == number {
-			item, _, _ := layers.CutItem(page[min(int(at.offset), len(page)):])
-			items[i] = layers.Item{Tag: item.Tag, Record: bytes.Clone(item.Record)}
-		}
-	}
-}
-
-// withPage does not call use if the page is gone, as it is once its checkpoint has been pruned.
-func (d *hugeDir) withPage(number uint32, use func(page []byte)) error {
-	stored := int(number) - len(d.undo)
-	if stored < 0 {
-		use(d.undo[number])
-	}
-	if stored < 0 || stored >= len(d.stored) {
-		return nil
-	}
-	page, closer, err := d.past.db.Pebble.Get(d.stored[stored])
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	use(page)
-	return closer.Close()
 }

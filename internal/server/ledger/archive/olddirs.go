@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // All of a directory must be read to hash its trie, and replaying two seconds
@@ -21,10 +22,15 @@ import (
 // upper branches, with stubs for small parts that are read again when needed.
 const (
 	partLeaves   = 48
-	maxOutlined  = 8_000_000 // leaves that one checkpoint's outlines stand for
-	maxListed    = 16 << 20  // bytes in the listings that it read last
 	hugeDirBytes = 256 << 10 // more is not read again for each part: see huge.go
 )
+
+var (
+	maxOutlined = heap.Buffer(8_000_000, 400_000) // leaves that one checkpoint's outlines stand for
+	maxListed   = heap.Buffer(16<<20, 2<<20)      // bytes in the listings that it read last
+)
+
+func (past *Past) hugeDirBytes() int { return cmp.Or(past.db.Options.HugeDirBytes, hugeDirBytes) }
 
 // oldDirs is the source of directories as they were at a size.
 type oldDirs struct {
@@ -39,9 +45,11 @@ type oldDirs struct {
 	isHuge        atomic.Bool
 	outlinedBytes int
 
-	mu        sync.Mutex
-	parts     map[*itemPlace][]layers.Item // those of huge directories that were read last, by their first places
-	partBytes int
+	mu            sync.Mutex
+	lastRead      map[*hugePart][]layers.Item
+	lastReadBytes int
+	// openedBytes is about what has been opened of huge directories, but for walks that only borrow it.
+	openedBytes atomic.Int64
 }
 
 // boundedMap map is emptied when its values weigh too much. None counts for more than
@@ -64,7 +72,7 @@ func (past *Past) viewOf(h format.Header, s *state.State, disk *oldDirs) (_ *epo
 	s.Files = merkle.Stub(h.Files, disk, uint64(layers.RootDir))
 	s.Registry = merkle.Stub(h.Registry, disk, uint64(layers.RegistryDir))
 	s.Policy, err = past.history.Policy(&h)
-	return &epoch.View{Header: h, State: s, IsHuge: &disk.isHuge}, err
+	return &epoch.View{Header: h, State: s, IsHuge: &disk.isHuge, OpenedBytes: &disk.openedBytes}, err
 }
 
 // reading calls use with what leads to the state.
@@ -81,12 +89,12 @@ func (o *oldDirs) items(dir format.Stamp) ([]layers.Item, error) {
 	}
 	var s layers.Listing
 	err := o.reading(func(r *Rewind) (err error) {
-		s, err = o.past.db.ReadDirUpTo(dir, r.Checkpoint, cmp.Or(o.past.db.Options.HugeDirBytes, hugeDirBytes))
+		s, err = o.past.db.ReadDirUpTo(dir, r.Checkpoint, o.past.hugeDirBytes())
 		if err != nil || !o.isRewound {
 			return err
 		}
 		later := s.Items
-		undo, err := r.Layer(dir)
+		undo, err := r.LayerUpTo(dir, o.past.hugeDirBytes())
 		s.Merge(undo, later)
 		return err
 	})
@@ -96,14 +104,14 @@ func (o *oldDirs) items(dir format.Stamp) ([]layers.Item, error) {
 	return s.Items, err
 }
 
-func (o *oldDirs) Open(_ *merkle.Arena, stub *merkle.Node, _ int) error {
+func (o *oldDirs) Open(walk *merkle.Arena, stub *merkle.Node, _ int) error {
 	o.opening.Lock()
 	defer o.opening.Unlock()
 	dir := format.Stamp(stub.Ref())
 	if o.outlines.held[dir] == nil {
 		items, err := o.items(dir)
 		if errors.Is(err, store.ErrHugeDir) {
-			return o.openHuge(stub, dir)
+			return o.openHuge(walk, stub, dir)
 		}
 		if err != nil {
 			return err

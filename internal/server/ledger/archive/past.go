@@ -33,8 +33,9 @@ func NewPast(db *store.DB, history *tip.History) *Past {
 // sharedPast is what a Past shares with those that Over makes of it.
 type sharedPast struct {
 	pages     Cache[format.Hash, []byte] // of cold history
-	migrating sync.Mutex                 // held to make an undo log by replay
-	floor     atomic.Uint64              // Prune has deleted nothing from this checkpoint on
+	hugePages Cache[pageName, []byte]
+	migrating sync.Mutex    // held to make an undo log by replay
+	floor     atomic.Uint64 // Prune has deleted nothing from this checkpoint on
 
 	copies atomic.Pointer[[]uint64] // the sizes of the cold snapshots that the last Prune has spared
 }
@@ -147,6 +148,7 @@ func (past *Past) Age() {
 	past.history.Witnesses.Age(past.history.Horizon())
 	past.epochs.age()
 	past.shared.pages.age()
+	past.shared.hugePages.age()
 }
 
 // NoteFloor is called before anything is deleted that lies before a checkpoint.
@@ -159,5 +161,6 @@ func (past *Past) NoteCopies(sizes []uint64) { past.shared.copies.Store(&sizes) 
 func (past *Past) Forget() {
 	past.views.clear()
 	past.shared.pages.shrink(0)
+	past.shared.hugePages.clear()
 	past.epochs.shrink(0)
 }

@@ -45,7 +45,7 @@ func (past *Past) replayEach(from, to uint64, replay func(uint64) (*proof.Epoch,
 // step applies an epoch once more, and checks the outcome.
 func (past *Past) step(v *epoch.View, e *epoch.Epoch) (*epoch.View, error) {
 	v.ReadAhead(e.Counted)
-	w := new(merkle.Walk)
+	w, opened := new(merkle.Walk), v.OpenedWork()
 	apply, work := past.history.Reapply(v, w, e)
 	if err := w.Err(); err != nil {
 		return nil, err
@@ -54,7 +54,8 @@ func (past *Past) step(v *epoch.View, e *epoch.Epoch) (*epoch.View, error) {
 		return nil, past.db.Fail(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
 	}
 	after := apply.State
-	return &epoch.View{Header: e.Header, State: &after, Work: v.Work + work, IsHuge: v.IsHuge}, nil
+	work += v.OpenedWork() - opened // the paths that it has changed keep that
+	return &epoch.View{Header: e.Header, State: &after, Work: v.Work + work, IsHuge: v.IsHuge, OpenedBytes: v.OpenedBytes}, nil
 }
 
 // Replay returns what a client needs to replay an epoch after the genesis.

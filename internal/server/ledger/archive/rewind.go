@@ -1,16 +1,17 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"iter"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
+	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/ledger/undo"
 )
 
@@ -73,27 +74,35 @@ func (r *Rewind) Undo(keys cold.Keys, visit func(cold.Change) error) error {
 	return cold.Undo(cold.Interleave(append(logs, r.cold.Changes(r.size, keys))...), r.size, visit)
 }
 
-// pages returns the layer that makes a directory at the checkpoint what it was in the state.
-func (r *Rewind) pages(dir format.Stamp) (pages [][]byte, err error) {
-	var page []byte
-	err = r.Undo(cold.InDir(dir), func(c cold.Change) error {
-		if len(page) >= layers.PageBytes {
-			pages = append(pages, bytes.Clone(page))
-			page = page[:0]
+var errEnough = errors.New("nothing more is needed")
+
+// Layer yields, in order, the items that make a directory at the checkpoint what it was in the state. Each is good until the next.
+func (r *Rewind) Layer(dir format.Stamp) iter.Seq2[layers.Item, error] {
+	return func(yield func(layers.Item, error) bool) {
+		err := r.Undo(cold.InDir(dir), func(c cold.Change) error {
+			if !yield(layers.Item{Tag: c.Tag, Record: c.Before}, nil) {
+				return errEnough
+			}
+			return nil
+		})
+		if err != nil && err != errEnough {
+			yield(layers.Item{}, err)
 		}
-		page = layers.AppendItem(page, c.Tag, c.Before)
-		return nil
-	})
-	return append(pages, page), err
+	}
 }
 
-// Layer returns the items of that.
-func (r *Rewind) Layer(dir format.Stamp) (items []layers.Item, err error) {
-	pages, err := r.pages(dir)
-	for i := 0; i < len(pages) && err == nil; i++ {
-		items, err = layers.AppendItems(items, pages[i])
+// LayerUpTo returns those items, or fails with store.ErrHugeDir if they have more than some bytes.
+func (r *Rewind) LayerUpTo(dir format.Stamp, room int) ([]layers.Item, error) {
+	var page []byte
+	for item, err := range r.Layer(dir) {
+		if err != nil {
+			return nil, err
+		}
+		if page = layers.AppendItem(page, item.Tag, item.Record); len(page) > room {
+			return nil, store.ErrHugeDir
+		}
 	}
-	return items, err
+	return layers.AppendItems(nil, page)
 }
 
 func (r *Rewind) vector() (format.Vector, error) {

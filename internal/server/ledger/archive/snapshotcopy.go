@@ -15,50 +15,62 @@ import (
 //   - Prune spares every copy that is whole. None is made afterwards: prune/spares.go sees to the other snapshots.
 //   - A missing copy is not wanted, since the chain has the snapshot too. Nothing waits for it.
 
-// startOfCopy returns the checkpoint with which a cold state's copy begins, or nil if there is no whole one.
-func (past *Past) startOfCopy(size uint64) (*epoch.View, error) {
-	checkpoint, _, err := past.db.VectorBefore(size)
+// A copyFinder is asked about cold snapshots in order. Thousands may follow one checkpoint, so it reads each epoch once.
+type copyFinder struct {
+	past  *Past
+	pace  Pace
+	whole epoch.Span // from a checkpoint on, the ledger has these
+}
+
+// has reports whether a state's copy is whole.
+func (f *copyFinder) has(size uint64) (bool, error) {
+	db := f.past.db
+	checkpoint, _, err := db.VectorBefore(size)
+	if err == nil && checkpoint != f.whole.From {
+		if _, err = db.ReadHeader(checkpoint - 1); err == nil {
+			f.whole = epoch.Span{From: checkpoint, To: checkpoint}
+		}
+	}
+	for err == nil && f.whole.To < size {
+		if _, err = db.ReadEpoch(f.whole.To); err == nil {
+			f.whole.To++
+		}
+		if err := f.pace.Wait(); err != nil {
+			return false, err
+		}
+	}
 	if err == nil {
-		_, err = past.db.ReadHeader(checkpoint - 1)
+		_, err = f.past.CheckpointBefore(size)
 	}
-	for number := checkpoint; err == nil && number < size; number++ {
-		_, err = past.db.ReadEpoch(number)
+	if isElsewhere(err) || errors.Is(err, store.ErrExpired) {
+		return false, nil
 	}
-	var start *epoch.View
-	if err == nil {
-		start, err = past.CheckpointBefore(size)
-	}
-	isJustPruned := err == nil && start.Header.Size() != checkpoint
-	if isJustPruned || isElsewhere(err) || errors.Is(err, store.ErrExpired) {
-		return nil, nil
-	}
-	return start, err
+	return err == nil, err
 }
 
 // coldStart returns the state from which a replay leads to a cold one: the start of its copy, or else that state itself.
-func (past *Past) coldStart(size uint64) (*epoch.View, error) {
+func (past *Past) coldStart(size uint64, pace Pace) (*epoch.View, error) {
 	if past.history.Tip().State.Policy.IsSnapshot(size) {
-		if start, err := past.startOfCopy(size); err == nil && start != nil {
-			return start, nil
+		copies := copyFinder{past: past, pace: pace}
+		if has, _ := copies.has(size); has {
+			if start, err := past.CheckpointBefore(size); err == nil && start.Header.Size() == copies.whole.From { // or it has just been pruned
+				return start, nil
+			}
 		}
 	}
 	return past.rewoundView(size)
 }
 
-func (past *Past) hasCopy(size uint64) (bool, error) {
-	if spared := past.shared.copies.Load(); spared != nil && IsAmong(*spared, size) {
-		return true, nil
-	}
-	start, err := past.startOfCopy(size)
-	return start != nil, err
-}
-
-// WithCopies returns those of some cold snapshots that have a copy.
-func (past *Past) WithCopies(sizes []uint64) (copied []uint64, _ error) {
+// WithCopies returns those of some cold snapshots, which are in order, that have a copy.
+func (past *Past) WithCopies(sizes []uint64, pace Pace) (copied []uint64, _ error) {
+	spared, copies := past.shared.copies.Load(), copyFinder{past: past, pace: pace}
 	for _, size := range sizes {
-		has, err := past.hasCopy(size)
-		if err != nil {
-			return nil, err
+		has := spared != nil && IsAmong(*spared, size)
+		if !has {
+			var err error
+			if has, err = copies.has(size); err != nil {
+				return nil, err
+			}
 		}
 		if has {
 			copied = append(copied, size)

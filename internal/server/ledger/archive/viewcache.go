@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // ViewCache caches the old views that were used last. A client that replays or lists asks for the
@@ -29,10 +30,14 @@ type cachedView struct {
 
 const (
 	keptViews    = 8
-	maxViewWork  = 200_000 // in one view
-	sharedWork   = 20_000  // in all but the latest two
 	viewLife     = time.Minute
 	viewBuilders = 2
+)
+
+// Each unit of work holds about a kilobyte.
+var (
+	maxViewWork = heap.Buffer(400_000, 48_000) // in one view
+	sharedWork  = heap.Buffer(20_000, 2_000)   // in all but the latest two
 )
 
 // Nearest returns the view after an epoch, or else the latest before it that
@@ -165,7 +170,7 @@ func (past *Past) areFewAndEmpty(epochs epoch.Span) bool {
 // storedBefore returns the latest state of at most a size that needs no replay.
 func (past *Past) storedBefore(size uint64) (*epoch.View, error) {
 	if _, isCold := past.ColdAt(size); isCold {
-		return past.coldStart(size)
+		return past.coldStart(size, nil)
 	}
 	if past.hasUndoThrough(size) {
 		return past.rewoundView(size)
@@ -181,7 +186,10 @@ func (past *Past) storedBefore(size uint64) (*epoch.View, error) {
 func (past *Past) KeepView(v *epoch.View) { past.views.Keep(v, nil) }
 
 // ForgetViews is called once checkpoints have been deleted.
-func (past *Past) ForgetViews() { past.views.clear() }
+func (past *Past) ForgetViews() {
+	past.views.clear()
+	past.shared.hugePages.clear()
+}
 
 // CachedViews counts the old states that are at hand.
 func (past *Past) CachedViews() int {
@@ -191,12 +199,9 @@ func (past *Past) CachedViews() int {
 }
 
 // ViewFromDisk is View for a long walk. It does not rest on the tree in memory, which moves on, and is not cached.
-func (past *Past) ViewFromDisk(size uint64, pace func() error) (*epoch.View, error) {
-	start := past.CheckpointBefore
-	if _, isCold := past.ColdAt(size); isCold {
-		start = past.coldStart
-	}
-	v, err := start(size)
+// It goes on from an earlier one of its results, unless that is nil or a checkpoint lies between.
+func (past *Past) ViewFromDisk(size uint64, earlier *epoch.View, pace func() error) (*epoch.View, error) {
+	v, err := past.startOnDisk(size, earlier, pace)
 	if err != nil {
 		return nil, err
 	}
@@ -210,6 +215,22 @@ func (past *Past) ViewFromDisk(size uint64, pace func() error) (*epoch.View, err
 		}
 	}
 	return v, nil
+}
+
+func (past *Past) startOnDisk(size uint64, earlier *epoch.View, pace Pace) (*epoch.View, error) {
+	if earlier != nil && earlier.Work < maxViewWork && earlier.Header.Size() <= size {
+		checkpoint, _, err := past.db.VectorBefore(size)
+		copies := copyFinder{past: past, pace: pace, whole: epoch.Span{From: checkpoint, To: earlier.Header.Size()}}
+		if err == nil && checkpoint <= earlier.Header.Size() {
+			if has, err := copies.has(size); has || err != nil {
+				return earlier, err
+			}
+		}
+	}
+	if _, isCold := past.ColdAt(size); isCold {
+		return past.coldStart(size, pace)
+	}
+	return past.CheckpointBefore(size)
 }
 
 // CheckpointBefore returns a view of the last checkpoint of at most a size.

@@ -24,7 +24,7 @@ func (g *giving) view(size uint64) *epoch.View {
 	v := g.of.givenViews.Nearest(size - 1)
 	if v == nil || v.Header.Number != size-1 {
 		var err error
-		if v, err = g.past.ViewFromDisk(size, g.alive); err != nil {
+		if v, err = g.past.ViewFromDisk(size, nil, g.alive); err != nil {
 			return nil
 		}
 	}
@@ -110,10 +110,10 @@ func (g *giving) changes(d *dirRef, s epoch.Span) (items []layers.Item) {
 	}
 	errEnough := errors.New("the taker has the rest")
 	err := g.past.Rewinding(s.To, func(r *archive.Rewind) (err error) {
-		if items, err = r.Layer(d.id); err != nil {
+		room := g.db.RangeBytes()
+		if items, err = r.LayerUpTo(d.id, room); err != nil {
 			return err
 		}
-		room := g.db.RangeBytes()
 		return g.db.EachPage(d.id, r.Checkpoint, func(y store.Layer, _, page []byte) (err error) {
 			switch room -= len(page); {
 			case y.Size <= s.From:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -82,13 +83,15 @@ func (l *Lister) coldSnapshotContents(h cold.History, size uint64, withUnchanged
 		if err != nil || whole.IsEmpty() {
 			return err
 		}
-		changed, err := r.Layer(dir)
-		if err != nil {
-			return err
-		}
+		nextChanged, stop := iter.Pull2(r.Layer(dir))
+		defer stop()
+		changed, err, isLeft := nextChanged()
 		return later(func(item layers.Item) error {
-			if _, isChanged := slices.BinarySearchFunc(changed, item, layers.Item.Compare); isChanged {
-				return nil
+			for isLeft && err == nil && changed.Compare(item) < 0 {
+				changed, err, isLeft = nextChanged()
+			}
+			if err != nil || isLeft && changed.Tag == item.Tag {
+				return err
 			}
 			return file(dir, item.Record)
 		})

@@ -8,7 +8,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/server/ledger/archive"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
@@ -80,7 +79,7 @@ func (l *Lister) Contents(scratchFrom uint64, pace func() error, visit ContentFu
 		return err
 	}
 	limits, policy := l.history.SavedLimitsAndPolicy()
-	copies, err := l.past.WithCopies(limits.Retained(policy).Snapshots)
+	copies, err := l.past.WithCopies(limits.Retained(policy).Snapshots, pace)
 	if err != nil {
 		return err
 	}
@@ -94,9 +93,9 @@ func (l *Lister) Contents(scratchFrom uint64, pace func() error, visit ContentFu
 	if err != nil {
 		return err
 	}
-	seen := map[format.Hash]bool{}
+	states := stateWalk{past: l.past, pace: pace, visit: visit}
 	for _, size := range archive.SortedTogether(copies, bases[:last]) {
-		if err := l.filesAt(size, seen, pace, visit); err != nil {
+		if err := states.filesAt(size); err != nil {
 			return err
 		}
 	}
@@ -152,7 +151,7 @@ func (l *Lister) ServedContentsThrough(get store.BlockFunc, pace func() error, v
 	}
 	policy := l.history.Tip().State.Policy
 	horizon := limits.ServedWarmFrom()
-	copies, err := l.past.WithCopies(limits.Retained(policy).Snapshots)
+	copies, err := l.past.WithCopies(limits.Retained(policy).Snapshots, pace)
 	if err != nil {
 		return err
 	}
@@ -167,42 +166,15 @@ func (l *Lister) ServedContentsThrough(get store.BlockFunc, pace func() error, v
 	} else if err != nil {
 		return err
 	}
-	seen := map[format.Hash]bool{}
+	states := stateWalk{past: l.past, pace: pace, visit: visit}
 	for _, size := range sizes {
-		if err := l.filesAt(size, seen, pace, visit); errors.Is(err, store.ErrWanted) {
+		if err := states.filesAt(size); errors.Is(err, store.ErrWanted) {
 			incomplete = cmp.Or(incomplete, err)
 		} else if err != nil {
 			return err
 		}
 	}
 	return cmp.Or(l.written(func(size uint64) bool { return size > horizon }, saved, pace, visit), incomplete)
-}
-
-func (l *Lister) filesAt(size uint64, seen map[format.Hash]bool, pace func() error, visit ContentFunc) error {
-	v, err := l.past.ViewFromDisk(size, pace)
-	if err != nil {
-		return err
-	}
-	return filesBelow(v.Files, seen, pace, visit)
-}
-
-// filesBelow visits all but the scratch files in a directory and below it, unless a directory with the same hash has been seen.
-func filesBelow(dir *merkle.Node, seen map[format.Hash]bool, pace func() error, visit ContentFunc) (err error) {
-	if seen[dir.Hash()] {
-		return nil
-	}
-	seen[dir.Hash()] = true
-	var w merkle.Walk // holds all that it opens, so each directory has its own
-	w.Range(dir, nil, func(leaf *merkle.Node, value []byte) bool {
-		if leaf.IsDir() {
-			err = filesBelow(leaf.Children(), seen, pace, visit)
-		} else {
-			var e format.Entry
-			err = cmp.Or(codec.Decode(value, &e), visit.content(&e.Content, false), pace())
-		}
-		return err == nil
-	})
-	return cmp.Or(err, w.Err())
 }
 
 // written visits what was saved in the wanted epochs, each known by the size at which it ends.

@@ -22,6 +22,8 @@ type View struct {
 	Version *triestore.Version // nil for an old one
 	Work    int                // applied since that checkpoint: it stands for the memory held
 	IsHuge  *atomic.Bool       // whether its source has outlined huge directories; nil unless it grew from a checkpoint
+	// OpenedBytes grows with what its source opens of those. It is nil if IsHuge is.
+	OpenedBytes *atomic.Int64
 }
 
 // Stat returns the entry at a path after a recent epoch, without its secrets, or
@@ -141,6 +143,14 @@ func (e *Epoch) CheckToken(t *format.TokenGrant, date uint64) error {
 	w.Record()
 	defer w.Release()
 	return e.State.CheckToken(&w, t, date)
+}
+
+// OpenedWork returns OpenedBytes in the units of Work.
+func (v *View) OpenedWork() int {
+	if v.OpenedBytes == nil {
+		return 0
+	}
+	return int(v.OpenedBytes.Load() >> 10)
 }
 
 // HoldsHugeDir reports whether the view keeps much memory for the outlines of huge directories.

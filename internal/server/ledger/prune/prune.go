@@ -58,7 +58,7 @@ func (pr *Pruner) Prune(pace func() error) (int, error) {
 	defer pr.db.Reshaping.Unlock()
 	limits, policy := pr.history.SavedLimitsAndPolicy()
 	snapshots := limits.ColdSnapshots(policy)
-	copies, err := pr.past.WithCopies(snapshots)
+	copies, err := pr.past.WithCopies(snapshots, pace)
 	if err != nil {
 		return 0, err
 	}

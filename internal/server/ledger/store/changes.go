@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/layers"
@@ -29,6 +30,7 @@ func (b *Batch) PutChanges(from *epoch.Epoch, epochs []*epoch.Epoch, old layers.
 		usage := old[dir.ID]
 		if dir.Emptied != 0 {
 			usage = layers.Usage{}
+			changes = slices.DeleteFunc(changes, func(c undo.Change) bool { return c.Epoch <= dir.Emptied })
 		}
 		if net = appendNet(net[:0], changes, &usage); len(net) > 0 || dir.Emptied != 0 {
 			if now[dir.ID], err = b.putDir(dir, net, usage, span.To); err != nil {

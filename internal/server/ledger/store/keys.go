@@ -77,8 +77,9 @@ func Integer(n *uint64) codec.Value { return codec.Func(func(c *codec.Coder) { c
 // Version 7 adds the records of pins. An epoch from before has none, so nothing is rewritten.
 // Version 8 may hold tokens and the structures of jobs, version 9 epochs of format.ApplyBars, version 10 those of format.ApplyLeavers,
 // version 11 those of format.ApplySegments, and version 12 those of format.ApplyRecalls.
+// In version 13 an undo log may list a directory as emptied that an earlier one of its epochs has changed.
 const (
-	Version       = 12
+	Version       = 13
 	OldestVersion = 2
 )
 

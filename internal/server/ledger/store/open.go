@@ -160,11 +160,15 @@ func Open(o Options) (_ *DB, err error) {
 	return db, nil
 }
 
+// ScratchFolder is where a ledger keeps files that no later start needs.
+const ScratchFolder = "scratch"
+
 // RemoveLeftovers deletes the files that a crash may have left in the folder.
 func (db *DB) RemoveLeftovers() {
 	disk, dir := db.Options.Disk(), db.Options.Dir
 	disk.RemoveAll(disk.PathJoin(dir, "clones")) // of version 4
 	disk.RemoveAll(disk.PathJoin(dir, detachedTable))
+	disk.RemoveAll(disk.PathJoin(dir, ScratchFolder))
 }
 
 // Create writes the first checkpoint of a new ledger.

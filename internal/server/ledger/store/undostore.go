@@ -124,9 +124,16 @@ func (db *DB) EmptiedLeaves(s epoch.Span, keys cold.Keys) cold.Records {
 			return cold.InPage(nil, keys), true, nil
 		}
 		c := cold.Change{Key: cold.Key{Dir: format.Stamp(binary.BigEndian.Uint64(id))}, IsGone: true}
+		if err := codec.Decode(value, Integer(&c.Epoch)); err != nil {
+			return nil, false, err
+		}
+		changed, changedErr := db.changedBefore(s, c.Dir, c.Epoch)
 		before, _, err := db.ScanDir(c.Dir, s.From)
 		return func(yield func(cold.Record, error) bool) {
 			err := before(func(item layers.Item) error {
+				if changed[item.Tag] {
+					return nil
+				}
 				c.Tag = item.Tag
 				c.Before = item.Record
 				if r := c.Record(make([]byte, 0, c.RecordBytes())); keys.Has(r.Key) && !yield(r, nil) {
@@ -137,6 +144,17 @@ func (db *DB) EmptiedLeaves(s epoch.Span, keys cold.Keys) cold.Records {
 			if err != nil && err != errEnd {
 				yield(cold.Record{}, err)
 			}
-		}, false, cmp.Or(err, codec.Decode(value, Integer(&c.Epoch)))
+		}, false, cmp.Or(err, changedErr)
+	})
+}
+
+// changedBefore returns the tags of a directory that a stored log's pages have for the epochs before one.
+func (db *DB) changedBefore(s epoch.Span, dir format.Stamp, number uint64) (map[format.Tag]bool, error) {
+	tags := map[format.Tag]bool{}
+	return tags, cold.EachChange(db.UndoPages(s, cold.InDir(dir)), func(c cold.Change) error {
+		if c.Epoch < number {
+			tags[c.Tag] = true
+		}
+		return nil
 	})
 }

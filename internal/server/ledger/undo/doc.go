@@ -3,6 +3,6 @@
 //
 // Invariants:
 //   - It writes nothing.
-//   - A log has the earlier value of every leaf and counter that an epoch changed, but for the leaves of
-//     a directory that it lists as emptied. The checkpoint before has those.
+//   - A log has the earlier value of every leaf and counter that an epoch changed, but for those leaves of
+//     a directory that it lists as emptied which had not changed until then. The checkpoint before has those.
 package undo

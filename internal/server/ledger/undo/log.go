@@ -23,14 +23,15 @@ type Log struct {
 // A Dir is a directory that has changed, or one of the other IDs.
 type Dir struct {
 	ID format.Stamp
-	// Emptied, unless 0, is the epoch that took all its leaves, before any other changed it. The
-	// checkpoint has those leaves, so removing a large tree does not copy it.
+	// Emptied, unless 0, is the epoch that first took all its leaves. The log has that change only for the tags that
+	// an earlier one has changed. The checkpoint has the other leaves, so removing a large tree does not copy it.
 	Emptied uint64
 	// Last is its trie in Version, which is the last that changed it and left it any leaves. Only OfVersions sets them.
 	Last    triestore.Trie
 	Version *triestore.Version
 
-	groups int
+	groups   int
+	compared uint64 // the last epoch that compared its tries
 }
 
 // A group is what one epoch has done to one directory.
@@ -106,11 +107,27 @@ func (u *Log) Dirs() iter.Seq2[*Dir, []Change] {
 			}
 			groups = groups[dir.groups:]
 			slices.SortFunc(changes, compareChanges)
+			if dir.Emptied != 0 {
+				changes = withEmptying(changes, dir.Emptied)
+			}
 			if !yield(dir, changes) {
 				return
 			}
 		}
 	}
+}
+
+// withEmptying adds the removal, in some epoch, of each leaf that the sorted changes before that have left.
+func withEmptying(changes []Change, epoch uint64) []Change {
+	count := len(changes)
+	for i, c := range changes[:count] {
+		isLast := i+1 == count || *changes[i+1].Tag() != *c.Tag() || changes[i+1].Epoch > epoch
+		if isLast && c.Epoch < epoch && len(c.After()) > 0 {
+			changes = append(changes, Change{layers.AppendEdit(nil, *c.Tag(), c.After(), nil), epoch, c.start})
+		}
+	}
+	slices.SortFunc(changes, compareChanges)
+	return changes
 }
 
 func compareChanges(a, b Change) int {

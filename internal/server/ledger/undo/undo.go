@@ -54,22 +54,29 @@ type epochDiffer[T comparable] struct {
 	first   int                   // of the epoch's groups
 	pending map[format.Stamp][2]T // whose children differ, as far as is known
 	found   []format.Stamp        // those of them that have got a side since they were last looked at
+	sought  map[format.Stamp]bool // those whose earlier side seekOrigins has found
+	movers  map[format.Stamp]bool // see moversIn; nil until it is needed
 	leaves  []layers.ChangedLeaf
 	scratch []byte
 }
 
 func newEpochDiffer[T comparable]() *epochDiffer[T] {
-	return &epochDiffer[T]{Log: &Log{places: map[format.Stamp]int{}}, pending: map[format.Stamp][2]T{}}
+	return &epochDiffer[T]{Log: &Log{places: map[format.Stamp]int{}}, pending: map[format.Stamp][2]T{}, sought: map[format.Stamp]bool{}}
 }
 
 func (d *epochDiffer[T]) begin(e *epoch.Epoch) {
 	d.number, d.first = e.Header.Number, len(d.groups)
+	d.movers = nil
+	clear(d.sought)
 	d.leaves = d.leaves[:0]
 	d.scratch = d.scratch[:0]
 }
 
 // find notes one side of a directory whose children may differ.
 func (d *epochDiffer[T]) find(dir format.Stamp, side int, trie T) {
+	if side == 0 && d.sought[dir] {
+		return
+	}
 	tries := d.pending[dir]
 	tries[side] = trie
 	d.pending[dir] = tries
@@ -78,7 +85,7 @@ func (d *epochDiffer[T]) find(dir format.Stamp, side int, trie T) {
 
 // end compares all that has been found, and adds what follows from the epoch's structures.
 func (d *epochDiffer[T]) end(e *epoch.Epoch) {
-	d.compareBelow()
+	d.compareBelow(e)
 	for _, c := range layers.JoinSides(d.leaves) {
 		if !bytes.Equal(c.Records[0], c.Records[1]) {
 			d.add(cold.Key{Dir: c.Dir, Tag: c.Tag}, d.number, c.Records[0], c.Records[1])
@@ -94,21 +101,28 @@ func (d *epochDiffer[T]) addCounter(slot format.Slot, before uint32) {
 }
 
 // compareBelow takes the directories that have both sides first, and those that seem to be gone last.
-// A directory that has moved is seen on one side at first, and only a new directory can hide its other side.
-func (d *epochDiffer[T]) compareBelow() {
+// A directory that has moved is seen on one side at first. A new directory may hide its later side, and one that is gone its earlier.
+func (d *epochDiffer[T]) compareBelow(e *epoch.Epoch) {
 	var empty T
-	var made, gone []format.Stamp
-	for len(d.found)+len(made)+len(gone) > 0 {
+	var made, arrived, gone []format.Stamp
+	for len(d.found)+len(made)+len(arrived)+len(gone) > 0 {
 		queue := &gone
-		if len(d.found) > 0 {
+		switch {
+		case len(d.found) > 0:
 			queue = &d.found
-		} else if len(made) > 0 {
+		case len(made) > 0:
 			queue = &made
+		case len(arrived) > 0:
+			d.seekOrigins(arrived, gone)
+			made, arrived = arrived, nil
+			continue
 		}
 		dir := (*queue)[0]
 		*queue = (*queue)[1:]
 		switch tries, isDue := d.pending[dir]; {
 		case !isDue:
+		case queue == &d.found && tries[0] == empty && d.isOld(e, dir):
+			arrived = append(arrived, dir)
 		case queue == &d.found && tries[0] == empty:
 			made = append(made, dir)
 		case queue == &d.found && tries[1] == empty:
@@ -120,14 +134,66 @@ func (d *epochDiffer[T]) compareBelow() {
 	}
 }
 
+// isOld reports whether a directory was made before an epoch that has moved anything. A wrong answer costs only time or memory.
+func (d *epochDiffer[T]) isOld(e *epoch.Epoch, dir format.Stamp) bool {
+	if d.movers == nil {
+		d.movers = moversIn(e)
+	}
+	return len(d.movers) > 0 && !d.movers[format.NewStamp(dir.Device(), dir.Counter(), 0)]
+}
+
+// moversIn returns the stamps of all of an epoch's updates, or none unless one of them renames.
+func moversIn(e *epoch.Epoch) map[format.Stamp]bool {
+	stamps := map[format.Stamp]bool{}
+	renames := func(n format.Counted) bool {
+		return slices.ContainsFunc(n.Structure.Update.Changes, func(c format.Change) bool { return c.Action.HasTo() })
+	}
+	if slices.ContainsFunc(e.Counted, renames) {
+		for i := range e.Counted {
+			stamps[epoch.StampOf(&e.Counted[i].Structure)] = true
+		}
+	}
+	return stamps
+}
+
+// seekOrigins looks below the directories that seem to be gone for the earlier sides of some others. Without that
+// side, all the leaves of a directory that has only moved would count as changed.
+func (d *epochDiffer[T]) seekOrigins(arrived, gone []format.Stamp) {
+	var empty T
+	wanted := map[format.Stamp]bool{}
+	for _, dir := range arrived {
+		wanted[dir] = true
+	}
+	var tries []T
+	for _, dir := range gone {
+		if sides := d.pending[dir]; sides[0] != empty && sides[1] == empty {
+			tries = append(tries, sides[0])
+		}
+	}
+	for ; len(tries) > 0 && len(wanted) > 0; tries = tries[1:] {
+		d.compare([2]T{tries[0], empty}, func(_ format.Tag, sides *[2]leafSide[T]) {
+			if sides[0].children == empty {
+				return
+			}
+			if dir := state.EntryID(sides[0].record[layers.DirValueAt:]); wanted[dir] {
+				delete(wanted, dir)
+				d.find(dir, 0, sides[0].children)
+				d.sought[dir] = true
+			} else if !d.sought[dir] {
+				tries = append(tries, sides[0].children)
+			}
+		})
+	}
+}
+
 func (d *epochDiffer[T]) compareDir(dir format.Stamp, tries [2]T) {
 	var empty T
 	if tries[0] == tries[1] {
 		return
 	}
-	_, hasChanged := d.places[dir]
-	isEmptied := tries[1] == empty && !hasChanged && !d.ListsEmptied
-	switch place := d.place(dir); {
+	place := d.place(dir)
+	isEmptied := tries[1] == empty && d.dirs[place].Emptied == 0 && d.dirs[place].compared != d.number && !d.ListsEmptied
+	switch d.dirs[place].compared = d.number; {
 	case isEmptied:
 		d.dirs[place].Emptied = d.number
 	case tries[1] != empty && d.noteLast != nil:
