@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,9 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/transfer"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/sys/stall"
 )
 
 // A site is Bob's gateway for /pub, under the prefix /secret.
@@ -37,11 +40,24 @@ func newSite(t *testing.T, options Options) *site {
 	if options.Patience == 0 {
 		options.Patience = time.Minute
 	}
-	g := New(lab.Client("bob"), "/pub", options)
+	options.Watch = func(request context.Context) (context.Context, transfer.Observer) {
+		ctx, cancel := stall.Limit(request, options.Patience)
+		context.AfterFunc(request, cancel)
+		return ctx, renewer{ctx}
+	}
+	g := New(lab.Client("bob"), "/pub", NewLocks(nil, nil), options)
 	s.server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.Serve(w, r, "/secret") }))
 	t.Cleanup(s.server.Close)
 	return s
 }
+
+// A renewer renews the limit of its context.
+type renewer struct{ ctx context.Context }
+
+func (r renewer) Found(int64)    {}
+func (r renewer) Skipped(error)  {}
+func (r renewer) Advanced(int64) { stall.Progress(r.ctx) }
+func (r renewer) Local(int)      { stall.Progress(r.ctx) }
 
 func (s *site) must(err error) {
 	s.Helper()
@@ -70,8 +86,9 @@ func (s *site) send(request string, body io.Reader, headers ...string) (*http.Re
 		return nil, err
 	}
 	for _, header := range headers {
-		key, value, _ := strings.Cut(header, ": ")
-		r.Header.Set(key, value)
+		if key, value, isGiven := strings.Cut(header, ": "); isGiven {
+			r.Header.Set(key, value)
+		}
 	}
 	return s.server.Client().Transport.RoundTrip(r)
 }
@@ -183,7 +200,7 @@ func TestOneOfManyConditionalWritesWins(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	if all := fmt.Sprint(statuses); strings.Count(all, "201") != 1 || strings.Count(all, "412") != 7 {
+	if all := fmt.Sprint(statuses); strings.Count(all, "204") != 1 || strings.Count(all, "412") != 7 {
 		t.Errorf("the writers got %s", all)
 	}
 	s.expect(412, "DELETE /new", "", "If-Match: "+etag)
@@ -192,22 +209,13 @@ func TestOneOfManyConditionalWritesWins(t *testing.T) {
 
 func TestASlowWriterKeepsNoOtherOut(t *testing.T) {
 	s := newSite(t, Options{Writable: true})
-	body, sender := io.Pipe()
-	var sending sync.WaitGroup
-	defer sending.Wait()
-	defer sender.Close()
-	sending.Go(func() {
-		if answer, err := s.send("PUT /f", body); err == nil {
-			answer.Body.Close()
-		}
-	})
-	sender.Write(make([]byte, 32<<20)) // more than the sockets hold, so the gateway is reading it
+	defer s.slowPut("/f")()
 	s.expect(201, "PUT /f", "quick")
 }
 
 func TestAnEmptyFileIsSaved(t *testing.T) {
 	s := newSite(t, Options{Writable: true})
-	s.expect(201, "PUT /latest/tool", "")
+	s.expect(204, "PUT /latest/tool", "")
 	s.gets("", 200, "/v1/tool")
 }
 
