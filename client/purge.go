@@ -80,6 +80,7 @@ func (c *Client) checkPlan(ctx context.Context, plan *Purge) error {
 // From its start, no save can name the versions. If it is cut short, that lasts until the policy next changes.
 //
 // It saves again, with the same bytes, each file of Kept whose blocks have parts that edits have replaced.
+// If such a file is being edited, it logs a warning instead.
 //
 // It ends with [Client.AwaitSweeps]. If that fails with [ErrUnswept], the plan's versions are purged all the same.
 func (c *Client) Purge(ctx context.Context, plan *Purge) error {

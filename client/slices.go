@@ -74,8 +74,9 @@ func (c *Client) countable(ctx context.Context, changes []Change) []Change {
 }
 
 // dropReplacedSegments saves a present file again if it uses leaves in part. They are freed once its last version has expired.
+// Each try uploads those leaves, and any save meanwhile spoils it. So it gives up on a file that is busy.
 func (c *Client) dropReplacedSegments(ctx context.Context, path string) error {
-	for {
+	for triesLeft := 1; ; triesLeft-- {
 		info, err := c.Stat(ctx, path)
 		if err != nil || !info.Mode.IsRegular() {
 			return err
@@ -85,7 +86,7 @@ func (c *Client) dropReplacedSegments(ctx context.Context, path string) error {
 			return err
 		}
 		_, err = c.Apply(ctx, Write(path, whole, Attr{ModTime: &info.ModTime}).IfVersion(info.Version))
-		if !errors.Is(err, ErrConflict) {
+		if !errors.Is(err, ErrConflict) || triesLeft == 0 {
 			return err
 		}
 	}

@@ -52,7 +52,7 @@ var errUnnamed = errors.New("a former path has no name")
 func (s *pastSearch) search(ctx context.Context, dir string) error {
 	s.seen[dir] = true
 	var versions []Version // newest first
-	log := &Log{Client: s.client, Path: dir, ShowsUnprotected: true}
+	log := &Log{Client: s.client, Path: dir, ShowsUnprotected: true, Progress: s.client.NoteVerified}
 	if err := log.Each(ctx, func(v Version) bool { versions = append(versions, v); return true }); err != nil {
 		return err
 	}

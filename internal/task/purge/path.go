@@ -17,7 +17,7 @@ type pastPath struct {
 }
 
 func lookUp(ctx context.Context, c Client, name string) (p *pastPath, err error) {
-	p = &pastPath{log: history.Log{Client: c, Path: name, Exhaustive: true, ShowsUnprotected: true}}
+	p = &pastPath{log: history.Log{Client: c, Path: name, Exhaustive: true, ShowsUnprotected: true, Progress: c.NoteVerified}}
 	p.now, err = p.log.PresentEra(ctx)
 	return p, err
 }
