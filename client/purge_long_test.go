@@ -41,7 +41,7 @@ func tappedAdmin(t *testing.T, cluster *inproc.Cluster) (user, *atomic.Pointer[f
 
 func TestAPurgeGivesUpSavingABusyFileAgain(t *testing.T) {
 	skip.Slow(t)
-	const size, mostEdits = 300 << 10, 100
+	const size, mostEdits = 3 << 20, 100
 	cluster, _, bob := start(t, 1)
 	data := []byte(noiseText(1, size))
 	bob.apply(bob.file("/db", string(data)))
@@ -53,9 +53,9 @@ func TestAPurgeGivesUpSavingABusyFileAgain(t *testing.T) {
 	tap.Store(new(func(bytes int) { // each upload of the file meets an edit
 		mu.Lock()
 		defer mu.Unlock()
-		if sent += bytes; sent > (edits+1)*(16<<10) && edits < mostEdits {
-			edits++
-			bob.overwrite("/db", data, edits<<11, 40)
+		if sent += bytes; sent > 128<<10 && edits < mostEdits {
+			sent, edits = 0, edits+1
+			bob.overwrite("/db", data, edits%24<<17, 40)
 		}
 	}))
 	alice.ok(alice.Purge(alice.ctx, plan))
