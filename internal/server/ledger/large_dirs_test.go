@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
+	"forkguard.dev/forkguard/internal/server/ledger/undo"
 )
 
 // fill writes files into a directory, with attributes of some length.
@@ -87,6 +88,22 @@ func TestRemovingOrMovingALargeDirectoryDoesNotCopyIt(t *testing.T) {
 	}
 }
 
+func TestAMoveOutOfARemovedTreeGathersNoLeaves(t *testing.T) {
+	const files = 500
+	c := newCooler(newWanderer(t, 0))
+	c.update(fx.Do(format.MakeDir, "a"), fx.Do(format.MakeDir, "a/b"), fx.Do(format.MakeDir, "a/b/large"))
+	c.fill("a/b/large", files, format.MaxXattrs)
+	before := c.History.Tip()
+	c.update(fx.Move("a/b/large", "moved"), fx.Do(format.RemoveTree, "a"))
+	var start, end runtime.MemStats
+	runtime.ReadMemStats(&start)
+	fx.Must(undo.OfVersions(before, []*epoch.Epoch{c.History.Tip()}))
+	runtime.ReadMemStats(&end)
+	if taken := end.TotalAlloc - start.TotalAlloc; taken > 2*files*format.MaxXattrs {
+		t.Errorf("the log took %d bytes to make", taken)
+	}
+}
+
 func liveBytes() int {
 	var m runtime.MemStats
 	runtime.GC()
@@ -150,6 +167,7 @@ func TestSnapshotsCostAWalkOnlyWhatChangedBetweenThem(t *testing.T) {
 	for id := range uint32(snapshots) {
 		c.snapshot(id, c.update(c.write("0")))
 	}
+	c.limit(epoch.Limits{Horizon: c.Size()})
 	c.coolAll()
 	steps, live := 0, map[format.Hash]bool{}
 	fx.Must(0, c.Lister.ServedContents(func() error { steps++; return nil }, func(h format.Hash, _ uint8) error {
