@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# spec/recovery.md: "you moved the file from elsewhere into a directory that then got such readers: left". After a backup, Bob saves
+# /draft/k, renames /draft to /ready, and moves /ready/k into /keys, which Alice then makes private. After a restore, a plain "resume" gives /keys
+# its rule again. "recover --save-again" then puts the file at /ready/k and leaves it there, for everybody and for every newcomer.
+# Cause: internal/task/resave/private.go:25 (lastNames.of) follows only the first rename that applies, and takes a directory's last name
+# for that of all inside, so it misses a later move of the file itself. All moves are the device's own, and no flag is needed.
+# CONTROL=1: Bob moves the file straight from /draft.
+# Open bug: expected to fail.
+. "$(dirname "$0")/lib.bash"
+up
+as alice mkdir /keys || exit 2
+backup
+from=/draft
+as bob mkdir /draft && echo SECRET | as bob put - /draft/k || exit 2
+[ -n "$CONTROL" ] || { as bob mv /draft /ready && from=/ready; } || exit 2
+as bob mv $from/k /keys/k && as alice rule set /keys --readers alice,bob 2>/dev/null && as bob ls /keys >/dev/null || exit 2
+go_back
+as alice resume $(as alice resume 2>/dev/null) >/dev/null 2>&1 && as alice rekey || exit 2
+as bob recover --save-again
+enrol eve
+for file in /ready/k /draft/k /keys/k; do
+  [ "$(as eve cat $file 2>/dev/null)" = SECRET ] && shows "a newcomer reads the private file /keys/k at $file"
+done
+exit 0

@@ -1,0 +1,16 @@
+#!/bin/bash
+# `user sync` revokes whoever the file calls inactive (docs/signon.md). The export of users from the Microsoft 365 admin centre, which lists
+# Entra ID's accounts, says that under "Block credential". The file is accepted, the leaver stays, nothing is printed, and the exit code is 0.
+# Cause: internal/access/roster/read.go:153 finds no column of status, and nothing says so (internal/cli/roster.go:80). Any heading that
+# lines 54 and 55 lack does the same, such as "Account Status" or "archived". A refusal, or a line about the missing status, would do.
+. "$(dirname "$0")/lib.bash"
+cluster
+must as alice group add signon bob carol
+heading="Block credential"
+control && heading=Disabled
+printf '%s\r\n' "$heading,City,Department,Display name,First name,Last name,User principal name" \
+	False,,,"Alice Ames",Alice,Ames,alice@example.com True,,,"Bob Best",Bob,Best,bob@example.com False,,,"Carol Cole",Carol,Cole,carol@example.com >people.csv
+as alice user sync people.csv --domain example.com >out 2>&1 || exit 0
+grep -qi 'status\|block credential\|inactive' out && exit 0
+works bob && fault "the file calls bob blocked, but he still works; exit 0, and it printed: '$(<out)'"
+exit 0
