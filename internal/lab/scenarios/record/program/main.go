@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -52,13 +51,6 @@ func bug(text string, args ...any) { fmt.Printf("THE BUG SHOWED: "+text+"\n", ar
 func open(user string, o client.Options) *client.Client {
 	o.Home = filepath.Join(os.Getenv("C"), "users", user)
 	return must(client.Open(ctx, o))
-}
-
-// fault runs "dev fault".
-func fault(args ...string) {
-	if out, err := exec.Command(os.Getenv("FG"), append([]string{"dev", "fault", os.Getenv("C")}, args...)...).CombinedOutput(); err != nil {
-		check(fmt.Errorf("%v: %s", err, out))
-	}
 }
 
 func write(c *client.Client, path, text string) client.Change {
