@@ -80,11 +80,21 @@ func TestAKeptLockThatWasTakenCannotBeDowngraded(t *testing.T) {
 		alice, cable := onCable(t, cluster, "alice")
 		alice.apply(alice.file("/f", ""))
 		l := alice.cover("/f")
+		alice.ok(l.TryLock(alice.ctx, client.Range{End: 1 << 20, Exclusive: true}))
 		cable.cut(true)
 		defer cable.cut(false)
-		bob.ok(bob.lockOf("/f").Lock(bob.ctx, firstByte))
-		if l.TryLock(alice.briefly(), client.Range{End: 1}) == nil {
-			t.Error("a shared lock was granted beside an exclusive one")
+		other, taken := bob.lockOf("/f"), make(chan error, 1)
+		go func() { taken <- other.Lock(bob.ctx, exclusive) }()
+		for end := uint64(1); ; end++ { // Each use keeps the whole file locked for longer.
+			wasTaken := other.Held()
+			err := l.TryLock(alice.briefly(), client.Range{End: end})
+			if wasTaken {
+				if bob.ok(<-taken); err == nil {
+					t.Error("a shared lock was granted beside an exclusive one")
+				}
+				return
+			}
+			time.Sleep(100 * time.Millisecond)
 		}
 	})
 }

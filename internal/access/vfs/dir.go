@@ -87,20 +87,21 @@ func (ns *namespace) list(ctx context.Context, dir *node) (listing, error) {
 	entry := func(name string, n *node) DirEntry {
 		return DirEntry{Name: name, Inode: n.inode(), Mode: meta.UnixMode(&n.info)}
 	}
-	// Only a saved version can be listed again. So a large directory waits for the queue, and what is deferred after that is later than this call.
-	for hasWaited, mayWait := false, true; ; {
+	for isLarge := false; ; {
 		ns.mu.Lock()
 		l := listing{path: dir.path(), entries: []DirEntry{entry(".", dir), entry("..", cmp.Or(dir.parent, dir))}}
 		for _, n := range ns.table.newFilesIn(dir) {
 			l.entries = append(l.entries, entry(n.name, n))
 		}
 		ns.mu.Unlock()
-		isSaved := hasWaited || ns.reader.queue.IsEmpty()
+		// Only a saved version can be listed again, so a large directory waits for the queue. That fails
+		// while the home is full. It comes after the look at new files, one of which may be closed meanwhile.
+		isSaved := ns.reader.queue.IsEmpty() || isLarge && ns.reader.queue.Drain(ctx) == nil
 		tree, left := ns.reader.savedTree(), firstNames
 		if !isSaved {
 			tree = ns.reader.source()
 		}
-		if !mayWait {
+		if !isSaved && isLarge {
 			left = math.MaxInt
 		}
 		listed, err := ns.reader.listVisible(ctx, tree, l.path, func(info client.Info) bool {
@@ -110,8 +111,7 @@ func (ns *namespace) list(ctx context.Context, dir *node) (listing, error) {
 			return left >= 0
 		})
 		if left < 0 && !isSaved {
-			hasWaited = ns.reader.queue.Drain(ctx) == nil // It fails while the home is full.
-			mayWait = hasWaited
+			isLarge = true
 			continue
 		}
 		if errors.Is(err, client.ErrUnprotected) {

@@ -140,14 +140,14 @@ func (m *merge) undoesEarlierTurn(ctx context.Context) (bool, error) {
 	if d.replaces != nil && d.replaces.Epoch >= d.follows && !hasLock {
 		return false, nil // An earlier attempt has seen all that can have come first.
 	}
-	var cameFirst bool
+	var isBase, cameFirst bool
 	err := m.client.Log(m.path).EachOfFile(ctx, func(v client.Version) bool {
-		isBase := v.Info.Tree == base.Tree
+		isBase = v.Info.Tree == base.Tree
 		cameFirst = !isBase && v.Epoch <= d.follows
 		return !isBase && !cameFirst
 	})
-	if err != nil || cameFirst || !hasLock {
-		return cameFirst, err
+	if err != nil || !isBase || !hasLock {
+		return !isBase, err // If the history ends before the base, any save may have come first.
 	}
 	return m.mayBeFencedSince(ctx, &base)
 }
@@ -189,7 +189,7 @@ func (m *merge) isSameText(ctx context.Context) (bool, error) {
 	base := d.base.Info()
 	then, now := meta.SaveCountsOf(&base), meta.SaveCountsOf(&m.newer)
 	if now.Edits != then.Edits {
-		return m.newer.Size-base.Size >= int64(now.Appends-then.Appends), nil
+		return m.newer.Size >= base.Size && uint64(m.newer.Size-base.Size) >= now.Appends-then.Appends, nil
 	}
 	return m.file.HasPrefix(ctx, d.base)
 }

@@ -358,7 +358,6 @@ func (q *Queue) SaveFront(ctx context.Context, size int) (nextSize int) {
 		if len(appends) < len(batch) {
 			return len(appends)
 		}
-		batch = leadingAppends(q.Front(maxBatch))
 		err = q.appendAgain(ctx, batch)
 	}
 	switch {
