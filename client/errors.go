@@ -3,6 +3,7 @@ package client
 import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/fault"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Refusals. They are verified like any other answer, and nothing was changed.
@@ -63,6 +64,8 @@ var (
 	ErrNoSpace = fault.ErrNoSpace
 	// ErrNotEnrolled means that the servers do not admit this device.
 	ErrNotEnrolled = fault.ErrNotEnrolled
+	// ErrClocksDisagree is an ErrNotEnrolled for a job that may pass: a clock is wrong, and its token may still be good.
+	ErrClocksDisagree = wire.ErrClocksDisagree
 	// ErrClosed means that Close was called.
 	ErrClosed = fault.ErrClosed
 	// ErrClock means that this device's clock disagrees with the servers', or did

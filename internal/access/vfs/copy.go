@@ -22,7 +22,8 @@ type keptCopy struct {
 	draft    *draft
 	cause    error
 	folder   string
-	hasGrown bool // since the folder was written
+	refilled []client.Extent // whose pages have since been filled from another version, in order
+	hasGrown bool            // since the folder was written
 	timer    *time.Timer
 }
 
@@ -35,7 +36,7 @@ func (vs *versions) keepCopy(n *node, cause error) {
 	vs.finishCopy(n)
 	folder := vs.writeCopy(n, d, cause)
 	vs.mu.Lock()
-	mayBeMapped := n.hasPages && slices.ContainsFunc(vs.table.handlesOn(n), func(h handle) bool { return h.reads && h.writes })
+	mayBeMapped := slices.ContainsFunc(vs.table.handlesOn(n), func(h handle) bool { return h.reads && h.writes })
 	vs.mu.Unlock()
 	if !mayBeMapped {
 		return
@@ -61,6 +62,13 @@ func (vs *versions) writeCopy(n *node, d *draft, cause error) (folder string) {
 	return folder
 }
 
+// noteRefilled records that some of the kernel's pages no longer show the draft. c may be nil.
+func (c *keptCopy) noteRefilled(e client.Extent) {
+	if c != nil {
+		c.refilled = addExtent(c.refilled, e)
+	}
+}
+
 // keepPages comes after a mapping's pages were refused. The caller holds no lock.
 func (vs *versions) keepPages(n *node, data []byte, offset int64) {
 	_ = n.with(vs.life, func() error { // fails only if the mount has ended
@@ -71,6 +79,12 @@ func (vs *versions) keepPages(n *node, data []byte, offset int64) {
 		vs.mu.Lock()
 		parts := extentsOutside(client.Extent{Start: offset, End: offset + int64(len(data))}, n.pages.bypassed)
 		vs.mu.Unlock()
+		for _, e := range c.refilled {
+			parts = removeExtent(parts, e)
+		}
+		if len(parts) == 0 {
+			return nil
+		}
 		for _, e := range parts {
 			if err := c.draft.write(data[e.Start-offset:e.End-offset], e.Start); err != nil {
 				vs.Logger.Error("the copy of unsaved writes lacks some pages", "path", vs.table.pathOf(n), "error", err)

@@ -165,6 +165,7 @@ func (ed *editor) beginRead(n *node, r read) *client.File {
 	if r.forPages {
 		n.kernelSize.list(max(r.Start, n.info.Size)) // After an empty read it ends the file there.
 		n.notePagesRead(r.Extent)
+		n.kept.noteRefilled(r.Extent)
 	}
 	if n.draft != nil {
 		return nil
@@ -419,6 +420,7 @@ func (ed *editor) write(ctx context.Context, n *node, in *WriteRequest, data []b
 			n.noteDirectWrite(client.Extent{Start: offset, End: offset + int64(len(data))})
 		} else {
 			n.noteCachedWrite(extentOf(in))
+			n.kept.noteRefilled(client.Extent{Start: pageStart(offset), End: pageStart(extentOf(in).End + pageSize - 1)})
 		}
 		if appends {
 			n.noteAppend(in.PID, mayContinue(in, direct))

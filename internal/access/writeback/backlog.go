@@ -5,15 +5,13 @@ package writeback
 import (
 	"slices"
 	"time"
-
-	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // No node renews a lease that another machine has asked for, so the queue must be saved in what is left of its term.
 // It therefore holds only what the link has lately carried in half a term. See journal/a-queue-that-has-lost-its-lease.md.
 
 const (
-	drainTime = format.LeaseTerm / 2
+	drainTime = time.Second // half a lease's term
 	maxQueued = 512
 	// The bound on bytes is what has lately been saved in backlogTime, within these two.
 	backlogTime                    = drainTime / 4

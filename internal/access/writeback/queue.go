@@ -18,7 +18,6 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
 	"forkguard.dev/forkguard/internal/access/vfs/source"
-	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 const (
@@ -450,7 +449,7 @@ func (q *Queue) apply(ctx context.Context, batch []*Ticket, changes ...client.Ch
 
 // isShutOut reports whether the servers will take nothing more from this device or job, as once its token has ended.
 func isShutOut(err error) bool {
-	return errors.Is(err, client.ErrNotEnrolled) && !errors.Is(err, wire.ErrClocksDisagree)
+	return errors.Is(err, client.ErrNotEnrolled) && !errors.Is(err, client.ErrClocksDisagree)
 }
 
 // isHomeFull reports whether err comes from a full disk on this machine.

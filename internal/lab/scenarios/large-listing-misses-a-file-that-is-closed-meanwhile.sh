@@ -7,8 +7,7 @@ mount_as alice --writeback; mkdir $T/alice/d
 PYTHONPATH=$(dirname "$0") python3 -B - <<'PY'
 from calls import *
 for i in range(1100): save(A + "/d/%d" % i, b"")
-missed, rounds = 0, 60
-for round in range(rounds):
+for round in range(50 if CONTROL else 300):
     name, names = "new%d" % round, []
     fd = os.open(A + "/d/" + name, os.O_WRONLY | os.O_CREAT); os.write(fd, b"x")
     assert name in os.listdir(A + "/d")
@@ -16,6 +15,5 @@ for round in range(rounds):
     lister = threading.Thread(target=lambda: names.extend(os.listdir(A + "/d"))); lister.start()
     lister.join(None if CONTROL else round % 10 / 1000)
     os.close(fd); lister.join()
-    missed += name not in names
-if missed: bug(missed, "of", rounds, "listings lack a file that was there all the time")
+    if name not in names: bug("listing", round + 1, "lacks a file that was there all the time")
 PY
