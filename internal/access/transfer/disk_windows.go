@@ -3,7 +3,6 @@ package transfer
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -36,6 +35,3 @@ func (t *target) setModTime(name string, modTime time.Time) error {
 	}
 	return t.root.Chtimes(name, modTime, modTime)
 }
-
-// nextData takes all of a file for data.
-func nextData(_ *os.File, offset, size int64) (start, end int64) { return offset, size }

@@ -25,11 +25,14 @@ func (g *getter) makeWay(local string, old fs.FileInfo) error {
 	if !g.Delete {
 		return g.root.Remove(local)
 	}
+	if err := g.checkInStock(local, old); err != nil {
+		return err
+	}
 	d := &displaced{name: local, aside: temporaryBeside(local), back: newChange(Replace, local, old.Mode(), old.Size())}
 	if err := g.root.Rename(local, d.aside); err != nil {
 		return err
 	}
-	g.doomed.Store(d.aside, old)
+	g.stock.Store(d.aside, old)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.displaced = append(g.displaced, d)
@@ -52,7 +55,7 @@ func (g *getter) settleDisplaced() {
 func (g *getter) removeAside(d *displaced) error {
 	now, err := g.root.Lstat(d.aside)
 	if err == nil {
-		err = g.checkDoomed(d.aside, now)
+		err = g.checkInStock(d.aside, now)
 	}
 	if err != nil {
 		return err

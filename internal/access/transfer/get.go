@@ -85,9 +85,10 @@ type getter struct {
 	*walk
 	*target
 	tree     *client.Subtree
+	top      string // the tree's path, which ends in a slash
 	boundary *boundary
 	madeRoot bool     // the root was not there before
-	doomed   sync.Map // of fs.FileInfo, by path: see doom
+	stock    sync.Map // of fs.FileInfo, by path: see takeStock
 
 	mu        sync.Mutex
 	dirs      []madeDir
@@ -105,7 +106,7 @@ type madeDir struct {
 // directory. It fetches no file that is the same there, and opens no directory that is
 // there already to anybody but its owner.
 func GetTree(ctx context.Context, c *client.Client, view *client.View, name, local string, options Options) error {
-	isSync := options.IsSet()
+	isSync, began := options.IsSet(), time.Now()
 	options = options.withDefaults()
 	tree, err := view.Subtree(ctx, name)
 	if err != nil {
@@ -119,6 +120,7 @@ func GetTree(ctx context.Context, c *client.Client, view *client.View, name, loc
 		return GetFile(ctx, c, c.OpenInfo(info), name, local, options)
 	}
 	g := &getter{target: &target{Options: options, client: c, lacking: new(sync.Map), resumes: true}, tree: tree}
+	g.top = strings.TrimSuffix(path.Clean(name), "/") + "/"
 	if err := onDisk(options.Observer, func() error { return g.open(name, local) }); err != nil {
 		return err
 	}
@@ -126,6 +128,10 @@ func GetTree(ctx context.Context, c *client.Client, view *client.View, name, loc
 		defer g.root.Close()
 	}
 	g.walk, g.batcher = newWalk(ctx, options.Observer), newBatcher(options.Observer)
+	if g.Delete && !g.madeRoot {
+		g.takeStock(".", began, g.directory)
+		g.wait()
+	}
 	g.directory(func() error { return g.getDir(name, ".", &info, g.lstat(".")) })
 	g.wait()
 	g.batcher.close()
@@ -224,8 +230,17 @@ func (g *getter) getEntry(dir string, siblings *siblings, shared *sharedDir, inf
 	}
 	name := path.Join(dir, info.Name)
 	local := filepath.Join(siblings.dir, info.Name)
-	if g.Exclude.Match(local, info.IsDir()) {
+	if g.Exclude.Match(local, info.IsDir()) || g.Exclude.Match(strings.TrimPrefix(name, g.top), info.IsDir()) {
 		return nil
+	}
+	if mayBeThere && (g.Delete || len(g.Exclude) > 0) {
+		spelled, err := siblings.spellingOf(info.Name)
+		if err != nil {
+			return err
+		}
+		if local = filepath.Join(siblings.dir, spelled); spelled != info.Name && g.isExcluded(local) {
+			return fmt.Errorf("%s: this disk cannot tell its name from that of %s, which is excluded", name, g.path(local))
+		}
 	}
 	if IsSpecial(info) {
 		g.observer.Skipped(notPlain(name))
@@ -253,6 +268,11 @@ func (g *getter) getEntry(dir string, siblings *siblings, shared *sharedDir, inf
 		return &fs.PathError{Op: "write", Path: g.path(local), Err: syscall.EISDIR}
 	}
 	return nil
+}
+
+func (g *getter) isExcluded(local string) bool {
+	old := g.lstat(local)
+	return old != nil && g.Exclude.Match(local, old.IsDir())
 }
 
 // checkName distrusts other users: servers cannot see names, so nothing but
@@ -283,6 +303,7 @@ func (g *getter) makeDir(local string, info client.Info) error {
 			return nil // It keeps its mode and time.
 		}
 		err = g.ifKept("mode", local, err)
+		g.takeStockIfHidden(local, old)
 	} else {
 		if err == nil {
 			if err := g.checkReplaceable(local); err != nil {

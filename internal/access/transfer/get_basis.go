@@ -4,25 +4,71 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
+
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
-// A local file has no history, so a get deletes only the version for which it chose to.
+// A local file has no history, so a get deletes only a version that was there when it began.
 
-// doom records an entry that is to be deleted, and all that can be seen below it.
-// It reports whether some of that is known to stay. Errors are left to deleteEntry.
-func (g *getter) doom(local string) (someStays bool) {
-	if g.boundary.check(local) != nil {
+// takeStock records what is below a folder, before anything is fetched. Errors are left to deleteEntry.
+func (g *getter) takeStock(local string, began time.Time, each func(func() error)) {
+	if onDisk(g.observer, func() error { return checkFolderIsNotPrivate(g.path(local)) }) != nil {
+		return
+	}
+	names, _ := fromDisk(g.observer, func() ([]string, error) { return readNames(g.root, local) })
+	for _, name := range names {
+		below := filepath.Join(local, name)
+		info := g.deletable(below)
+		if info == nil || !info.IsDir() && hasChangedSince(info, began) {
+			continue
+		}
+		if g.stock.Store(below, info); info.IsDir() {
+			each(func() error { g.takeStock(below, began, each); return nil })
+		}
+	}
+}
+
+// takeStockIfHidden is for a folder that has just been opened to its owner, who could neither list it nor save in it before.
+func (g *getter) takeStockIfHidden(local string, before fs.FileInfo) {
+	if g.Delete && before.Mode()&0o500 != 0o500 {
+		g.takeStock(local, time.Now(), func(step func() error) { step() })
+	}
+}
+
+// hasChangedSince finds a file that is saved while stock is being taken. A time in the future is that of another clock.
+func hasChangedSince(info fs.FileInfo, began time.Time) bool {
+	changed := time.Unix(0, fileid.StatOf(info).ChangeTime)
+	return changed.After(began) && !changed.After(time.Now())
+}
+
+// deletable describes an entry, unless it is gone, excluded or no part of the tree.
+func (g *getter) deletable(local string) fs.FileInfo {
+	if g.ctx.Err() != nil || g.boundary.check(local) != nil {
+		return nil
+	}
+	if info := g.lstat(local); info != nil && g.deletes(local, info.IsDir()) {
+		return info
+	}
+	return nil
+}
+
+// mustStay reports whether anything at or below a path is known not to be deleted.
+func (g *getter) mustStay(local string) bool {
+	info := g.deletable(local)
+	if info == nil || onDisk(g.observer, func() error { return g.checkDeletable(local, info) }) != nil {
 		return true
 	}
-	info := g.lstat(local)
-	if info == nil || !g.deletes(local, info.IsDir()) {
-		return info != nil
+	if !info.IsDir() {
+		return false
 	}
-	g.doomed.Store(local, info)
-	if onDisk(g.observer, func() error { return g.checkDeletable(local, info) }) != nil {
-		return true
+	names, _ := fromDisk(g.observer, func() ([]string, error) { return readNames(g.root, local) })
+	for _, name := range names {
+		if g.mustStay(filepath.Join(local, name)) {
+			return true
+		}
 	}
-	return info.IsDir() && g.doomEntries(local)
+	return false
 }
 
 func (g *getter) checkDeletable(local string, info fs.FileInfo) error {
@@ -32,19 +78,9 @@ func (g *getter) checkDeletable(local string, info fs.FileInfo) error {
 	return g.checkReplaceable(local)
 }
 
-func (g *getter) doomEntries(local string) (someStays bool) {
-	entries, _ := fromDisk(g.observer, func() ([]fs.DirEntry, error) { return g.readDir(local) })
-	for _, e := range entries {
-		if g.ctx.Err() == nil && g.doom(filepath.Join(local, e.Name())) {
-			someStays = true
-		}
-	}
-	return someStays
-}
-
-// checkDoomed fails for a file that has been saved at local since doom looked there.
-func (g *getter) checkDoomed(local string, now fs.FileInfo) error {
-	if seen, ok := g.doomed.Load(local); now.IsDir() || ok && isSameSave(now, seen.(fs.FileInfo)) {
+// checkInStock fails for an entry that has been saved at local since the get began.
+func (g *getter) checkInStock(local string, now fs.FileInfo) error {
+	if seen, ok := g.stock.Load(local); ok && isSameSave(now, seen.(fs.FileInfo)) {
 		return nil
 	}
 	return &fs.PathError{Op: "delete", Path: g.path(local), Err: errChangedMeanwhile}
@@ -52,5 +88,5 @@ func (g *getter) checkDoomed(local string, now fs.FileInfo) error {
 
 // isSameSave ignores the time of change, which the removal of another name moves.
 func isSameSave(a, b fs.FileInfo) bool {
-	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+	return os.SameFile(a, b) && (a.IsDir() || a.Size() == b.Size() && a.ModTime().Equal(b.ModTime()))
 }

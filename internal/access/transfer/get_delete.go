@@ -45,7 +45,6 @@ func (g *getter) noteExtras(name, local string, listing client.Listing) error {
 		alike[folded] = append(alike[folded], info.Name)
 	}
 	for _, e := range entries {
-		g.doom(filepath.Join(local, e.Name()))
 		g.addExtra(localExtra{local: filepath.Join(local, e.Name()), alike: alike[fold(e.Name())]})
 	}
 	return nil
@@ -88,7 +87,7 @@ func (g *getter) deleteExtras() {
 
 // stageSuccessor fetches a file that is to take the place of a folder.
 func (g *getter) stageSuccessor(local string, info *client.Info) (err error) {
-	if g.doom(local) {
+	if g.mustStay(local) {
 		return &fs.PathError{Op: "write", Path: g.path(local), Err: errHoldsMore}
 	}
 	extra := localExtra{local: local, successor: info}
@@ -154,7 +153,7 @@ func (g *getter) deleteEntry(local string) (isGone bool, err error) {
 			return false, err
 		}
 	}
-	err = cmp.Or(g.checkReplaceable(local), g.checkDoomed(local, old))
+	err = cmp.Or(g.checkReplaceable(local), g.checkInStock(local, old))
 	if err == nil && !g.DryRun {
 		err = g.root.Remove(local)
 	}
@@ -172,9 +171,7 @@ func (g *getter) emptyDir(local string, old fs.FileInfo) (isEmpty bool, err erro
 	if err := checkFolderIsNotPrivate(g.path(local)); err != nil {
 		return false, err
 	}
-	if wasHidden := old.Mode()&0o500 != 0o500; wasHidden {
-		g.doomEntries(local)
-	}
+	g.takeStockIfHidden(local, old)
 	entries, err := g.readDir(local)
 	isEmpty = err == nil
 	for _, e := range entries {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -24,6 +25,7 @@ type siblings struct {
 	observer Observer
 	first    map[string]string // by folded name; "" once it is in the scratch folder
 	scratch  string
+	listed   map[string][]string // the names that the folder had, by folded name
 }
 
 // fold gives the same result for any names that some disk takes for one.
@@ -32,6 +34,39 @@ func fold(name string) string {
 		return strings.ToLower(strings.TrimRight(name, ". "))
 	}
 	return norm.NFC.String(cases.Fold().String(strings.ToUpper(strings.TrimRight(name, ". "))))
+}
+
+// spellingOf returns the name under which the folder lists the entry that the disk finds for name, or else name.
+func (s *siblings) spellingOf(name string) (string, error) {
+	return fromDisk(s.observer, func() (string, error) {
+		if s.listed == nil {
+			names, err := readNames(s.root, s.dir)
+			if err != nil {
+				return "", err
+			}
+			s.listed = map[string][]string{}
+			for _, name := range names {
+				s.listed[fold(name)] = append(s.listed[fold(name)], name)
+			}
+		}
+		alike := s.listed[fold(name)]
+		if len(alike) == 0 || slices.Contains(alike, name) {
+			return name, nil
+		}
+		if _, err := s.root.Lstat(filepath.Join(s.dir, name)); err != nil {
+			return name, nil
+		}
+		return alike[0], nil
+	})
+}
+
+func readNames(root *os.Root, name string) ([]string, error) {
+	dir, err := root.OpenFile(name, os.O_RDONLY|onlyDir, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	return dir.Readdirnames(0)
 }
 
 // add fails if the disk takes name for one that was added before.

@@ -214,3 +214,30 @@ func testAnUpdateGivesNoOtherKindOfEntryTheNameOfAFileSavedMeanwhile(t *testing.
 	}
 	tree.expectFiles("a=mine dir=bob link=bob")
 }
+
+func TestAGetDeletesNothingThatIsSavedAheadOfItsWalk(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		_, tree, _ := newSavedTree(t, "a", "old", "z/kept", "old", "z/kind/inside", "old")
+		out := t.TempDir()
+		writeFiles(t, out, "z/kept", "old", "z/edited", "old", "z/kind", "old")
+		saved := []string{"z/edited", "z/new", "z/kind"}
+		var once sync.Once
+		view, err := tree.client.View(t.Context())
+		must(t, err)
+		options := Options{Sync: Sync{Delete: true, Report: func(Change) { // The first is of the top, which has another time.
+			once.Do(func() {
+				for _, name := range saved {
+					must(t, os.WriteFile(filepath.Join(out, name), []byte("newer"), 0o644))
+				}
+			})
+		}}}
+		if GetTree(t.Context(), tree.client, view, tree.name, out, options) == nil {
+			t.Error("a get that could not delete a file succeeds")
+		}
+		for _, name := range saved {
+			if text, err := os.ReadFile(filepath.Join(out, name)); string(text) != "newer" {
+				t.Errorf("%s holds %q: %v", name, text, err)
+			}
+		}
+	})
+}

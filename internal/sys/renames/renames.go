@@ -5,7 +5,11 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync"
 )
+
+// looking keeps this process from finding two names free that the disk takes for one, and moving an entry to each.
+var looking sync.Mutex
 
 // NoReplace moves an entry. It fails with fs.ErrExist if the disk takes to for a name that it has.
 func NoReplace(root *os.Root, from, to string) error {
@@ -17,7 +21,9 @@ func NoReplace(root *os.Root, from, to string) error {
 	if err = root.Link(from, to); err == nil {
 		return root.Remove(from)
 	}
-	// Where there are no links either, a file that is made between these two calls is replaced.
+	// Where there are no links either, a file that another program makes between these two calls is replaced.
+	looking.Lock()
+	defer looking.Unlock()
 	if _, err := root.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
 		if err == nil {
 			err = &os.LinkError{Op: "rename", Old: from, New: to, Err: fs.ErrExist}
