@@ -162,16 +162,56 @@ func (s *syncCommand) list(changes []synced.Change, isComplete bool) error {
 const (
 	syncEvery   = time.Second
 	syncAtLeast = 5 * time.Minute
-	// idleShare is how many times as long as a run which has changed nothing the next pause lasts.
+	// idleShare is how many times as long as the local work of a run which has changed nothing the next pause lasts.
 	idleShare = 10
 )
+
+// A pace chooses the pauses of a sync that goes on.
+type pace struct{ lastCost time.Duration }
+
+// after is given how long a run has used the local disk. It goes by the quicker of two runs, since one may have been held up.
+func (p *pace) after(cost time.Duration, wasIdle bool) time.Duration {
+	usual := min(cost, p.lastCost)
+	if p.lastCost = cost; !wasIdle {
+		return syncEvery
+	}
+	return min(max(syncEvery, idleShare*usual), syncAtLeast)
+}
+
+// A diskClock adds up the time in which any call waits for the local disk.
+type diskClock struct {
+	mu      sync.Mutex
+	waiting int
+	since   time.Time
+	total   time.Duration
+}
+
+func (c *diskClock) add(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wasWaiting := c.waiting > 0
+	if c.waiting += n; wasWaiting && c.waiting <= 0 {
+		c.total += time.Since(c.since)
+	} else if !wasWaiting && c.waiting > 0 {
+		c.since = time.Now()
+	}
+}
+
+// take returns the total, and begins a new one.
+func (c *diskClock) take() (total time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	total, c.total = c.total, 0
+	return total
+}
 
 // keepInStep holds nothing of the folder between runs, so its disk can be unmounted and other syncs get their turn.
 func (s *syncCommand) keepInStep(ctx context.Context, c *client.Client) error {
 	complaints := &complaints{app: s.app}
 	hasBegun := s.move.hasHappened
+	s.options.Refusals = new(synced.Refusals)
+	var pace pace
 	for isChecked := false; ; {
-		began := time.Now()
 		var changes []synced.Change
 		running, stop := context.WithCancel(ctx)
 		err := s.app.watch(running, c, func(ctx context.Context, c *client.Client) (err error) {
@@ -201,10 +241,7 @@ func (s *syncCommand) keepInStep(ctx context.Context, c *client.Client) error {
 		}
 		complaints.end(err, !hasBegun, fmt.Sprintf("%s and %s are in step", printable(s.dir), printable(s.path)))
 		hasBegun = true
-		pause := syncEvery
-		if len(changes) == 0 && !unanswered(err) {
-			pause = min(max(syncEvery, idleShare*time.Since(began)), syncAtLeast)
-		}
+		pause := pace.after(complaints.disk.take(), len(changes) == 0 && !unanswered(err))
 		select {
 		case <-ctx.Done():
 			return nil
@@ -217,6 +254,7 @@ func (s *syncCommand) keepInStep(ctx context.Context, c *client.Client) error {
 type complaints struct {
 	app *app
 	*progress
+	disk        diskClock
 	mu          sync.Mutex
 	before, now map[string]bool
 	failure     string // of the run before
@@ -231,6 +269,11 @@ func (c *complaints) Skipped(reason error) {
 	if c.now[reason.Error()] = true; !c.before[reason.Error()] {
 		c.progress.Skipped(reason)
 	}
+}
+
+func (c *complaints) Local(n int) {
+	c.disk.add(n)
+	c.progress.Local(n)
 }
 
 func (c *complaints) hasAny() bool { return len(c.now) > 0 }

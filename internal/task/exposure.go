@@ -2,7 +2,9 @@ package task
 
 import (
 	"context"
+	"iter"
 	"slices"
+	"strings"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -11,6 +13,24 @@ import (
 
 var errWiderReaders = fault.Because(fault.ErrPermission,
 	"that would show it to people who could not read it then: an administrator must first make its directory, and give that its readers again")
+
+// Leaves returns one of the private directories that has from inside it and to outside, or "". Whatever goes from the one
+// path to the other could then reach new readers. It is for callers that cannot know who those are: a folder on a disk
+// has no policy, and a symlink's writer chooses for whoever follows it.
+func Leaves(private iter.Seq[string], from, to string) string {
+	for dir := range private {
+		if IsWithin(from, dir) && !IsWithin(to, dir) {
+			return dir
+		}
+	}
+	return ""
+}
+
+// IsWithin reports whether a path is dir, or below it.
+func IsWithin(name, dir string) bool {
+	rest, has := strings.CutPrefix(name, dir)
+	return has && (dir == "/" || rest == "" || rest[0] == '/')
+}
 
 // CheckExposure refuses to copy what v has at one path to another, if that would give it new readers.
 func CheckExposure(ctx context.Context, c Client, v View, from, to string) error {

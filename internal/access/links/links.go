@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/task"
 )
 
 // maxFollowed is how many symlinks Linux follows for one path.
@@ -77,9 +79,15 @@ func checkExposure(ctx context.Context, c *client.Client, links []string, target
 	}
 	rules, err := c.Rules(ctx)
 	for _, rule := range rules {
-		isReached := rule.Readers != nil && (IsWithin(target, rule.Path) || IsWithin(rule.Path, target))
+		if rule.Readers == nil {
+			continue
+		}
+		reached := target
+		if IsWithin(rule.Path, target) { // All below the target is fetched too.
+			reached = rule.Path
+		}
 		for _, link := range links {
-			if isReached && !IsWithin(link, rule.Path) {
+			if task.Leaves(slices.Values([]string{rule.Path}), reached, link) != "" {
 				return refusef("%s leads to %s, and %s has readers of its own: name that place yourself", link, target, rule.Path)
 			}
 		}
@@ -88,4 +96,4 @@ func checkExposure(ctx context.Context, c *client.Client, links []string, target
 }
 
 // IsWithin reports whether a path is dir, or below it.
-func IsWithin(name, dir string) bool { return dir == "/" || strings.HasPrefix(name+"/", dir+"/") }
+func IsWithin(name, dir string) bool { return task.IsWithin(name, dir) }

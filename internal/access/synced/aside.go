@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/access/transfer"
 	"forkguard.dev/forkguard/internal/sys/fileid"
-	"forkguard.dev/forkguard/internal/sys/renames"
 )
 
 // No system can replace a file only if it is unchanged, and a program that has it open can write to it later still.
@@ -57,7 +57,7 @@ func (r *run) outcome(s *swap, before plan.Pair) (_ plan.Pair, isDone bool, _ er
 			return before, false, err
 		}
 	}
-	if r.isHalfDone(s) {
+	if r.isHalfDone(s) || s.old.Kind == plan.Dir && r.isMissing(s.path) {
 		return plan.Pair{}, false, nil
 	}
 	return before, false, nil
@@ -78,8 +78,15 @@ func (r *run) discard(slot string) {
 	}
 }
 
-// How long an old version is kept in the corner for a program that has it open, or may have.
-var keepFor = map[fileid.Writers]time.Duration{fileid.MaybeWriters: time.Hour, fileid.HasWriters: 7 * 24 * time.Hour}
+// isDue reports whether an old version in the corner can get no more writes. Where the system does not say, that is taken to be so
+// after a week on Linux. Elsewhere it is so for every file, and after an hour.
+func (s *swap) isDue(writers fileid.Writers) bool {
+	keepFor := time.Hour
+	if runtime.GOOS == "linux" {
+		keepFor = 7 * 24 * time.Hour
+	}
+	return writers == fileid.NoWriters || writers == fileid.MaybeWriters && time.Since(time.Unix(s.since, 0)) >= keepFor
+}
 
 // sweep empties the corner of what is known to be no edit, and reports whether it has brought one back.
 // The record must be saved, since the outcome of a swap cannot be learned afterwards.
@@ -143,17 +150,18 @@ func (r *run) judge(name string, s *swap) (isEdit, isGone bool) {
 	if info.Mode().IsRegular() {
 		writers = r.writersOf(name) // first, so that no write can come after the reading
 	}
-	isDue := writers == fileid.NoWriters || time.Since(time.Unix(s.since, 0)) >= keepFor[writers]
+	isDue := s.isDue(writers)
 	if !isDue && fileState(info).Mark == s.old.Mark {
 		return false, false
 	}
 	now, err := r.read(name)
 	isOld := err == nil && haveSameContents(now, s.old)
-	isNew := err == nil && haveSameContents(now, s.agreed[plan.Local]) && (!isOld || now.Mark.ID == s.agreed[plan.Local].Mark.ID)
+	isNew := err == nil && haveSameContents(now, s.agreed[plan.Local])
+	isFetched := isNew && now.Mark.ID == s.agreed[plan.Local].Mark.ID && writers != fileid.HasWriters // so it has never had a name
 	switch {
 	case !isOld && !isNew:
 		return true, false
-	case !isNew && !isDue:
+	case !isFetched && !isDue:
 		r.record.renew(s, now.Mark)
 		return false, false
 	}
@@ -181,12 +189,12 @@ func (r *run) rescue(name string, s *swap) (err error) {
 	}
 	near := path.Join(dir, path.Base(s.path))
 	r.reached("rescue")
-	if wasRemoved := s.agreed[plan.Local].Kind == plan.None; wasRemoved && near == s.path && renames.NoReplace(r.root, name, near) == nil {
+	if wasRemoved := s.agreed[plan.Local].Kind == plan.None; wasRemoved && near == s.path && r.moveIn(name, near) == nil {
 		r.record.touch(near)
 		return nil
 	}
 	isExcluded := r.Exclude.Match(s.path, false) || r.isExcluded(path.Dir(s.path))
-	if isExcluded && !r.isExcluded(dir) || r.leavesPrivate(s.path, near) {
+	if isExcluded && !r.isExcluded(dir) || r.leftPrivate(s.path, near) != "" {
 		return fmt.Errorf("an edit of %s is kept in %s, since under another name it could reach other readers: move it away", r.local(s.path), r.local(name))
 	}
 	change := changeOf(Conflict, plan.Local, s.path, s.old)
@@ -200,7 +208,7 @@ func (r *run) rescue(name string, s *swap) (err error) {
 // keepBeside moves a file to a free name that shows it to be another version of the one at name.
 func (r *run) keepBeside(file, name string) (kept string, err error) {
 	defer r.record.touch(name)
-	kept, err = r.tryConflictNames(name, func(kept string) error { return renames.NoReplace(r.root, file, kept) })
+	kept, err = r.tryConflictNames(name, func(kept string) error { return r.moveIn(file, kept) })
 	return kept, r.explain(name, err)
 }
 

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"io/fs"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -41,11 +40,6 @@ func digestOf(prefix, name string, s plan.State) digest {
 	return digest{binary.BigEndian.Uint64(sum[:]), binary.BigEndian.Uint64(sum[8:])}
 }
 
-// digestOfPrivate is for the inode of a private directory, which is agreed on too.
-func digestOfPrivate(name string, id uint64) digest {
-	return digestOf(name, "/", plan.State{Kind: plan.Unknown, Mark: plan.Mark{ID: id}})
-}
-
 // A summary is what the record says of its whole tree. It is zero unless the saved directory has held just what is agreed.
 type summary struct {
 	local digest
@@ -70,13 +64,9 @@ func (r *record) addAgreed(d *digest, dir *plan.Entry, prefix string) {
 		if agreed.Kind != plan.None {
 			d.add(digestOf(prefix, e.Name, agreed))
 		}
-		if agreed.Kind != plan.Dir {
-			continue
+		if agreed.Kind == plan.Dir {
+			r.addAgreed(d, e, prefix+e.Name+"/")
 		}
-		if r.private[strings.TrimSuffix(r.path, "/")+"/"+prefix+e.Name] {
-			d.add(digestOfPrivate(prefix+e.Name, agreed.Mark.ID))
-		}
-		r.addAgreed(d, e, prefix+e.Name+"/")
 	}
 }
 
@@ -102,7 +92,7 @@ func (s *scanner) digestDir(prefix string, infos []fs.FileInfo) (d digest) {
 // isCalm reports whether both sides are as the record has them.
 func (r *run) isCalm(ctx context.Context, local *scanned) bool {
 	known := r.record.summary
-	isAsRead := r.record.top == nil && !r.record.isDirty
+	isAsRead := r.record.top == nil && !r.record.isDirty && len(r.record.covered) == 0
 	if !isAsRead || known.local == (digest{}) || r.saved.tree == nil || r.saved.tree.Top().Tree != known.saved {
 		return false
 	}
@@ -111,25 +101,20 @@ func (r *run) isCalm(ctx context.Context, local *scanned) bool {
 	if !local.collect(&now, &dirs, "") {
 		return false
 	}
-	for dir := range r.record.private {
-		if name, isBelow := strings.CutPrefix(dir, strings.TrimSuffix(r.top, "/")+"/"); isBelow {
-			now.add(digestOfPrivate(name, r.dirID(name)))
-		}
-	}
-	if now != known.local {
+	if now != known.local || r.survey(local, nil) != r.record.surveyed {
 		return false
 	}
 	var checking sync.WaitGroup
-	var mayBeForged atomic.Bool
+	var mustList atomic.Bool
 	for share := range slices.Chunk(dirs, len(dirs)/maxScanners+1) {
 		checking.Go(func() {
-			if slices.ContainsFunc(share, func(prefix string) bool { return r.mayBeForged(ctx, prefix) }) {
-				mayBeForged.Store(true)
+			if slices.ContainsFunc(share, func(prefix string) bool { return r.mustList(ctx, prefix) }) {
+				mustList.Store(true)
 			}
 		})
 	}
 	checking.Wait()
-	return !mayBeForged.Load()
+	return !mustList.Load() && !r.record.isDirty
 }
 
 // collect adds up a scan, and lists the prefixes of its directories. It reports whether all of them were read.

@@ -43,6 +43,19 @@ func (e *encoder) text(s string) {
 
 func (d *decoder) text() string { return string(d.take(d.number())) }
 
+func (e *encoder) set(texts map[string]bool) {
+	e.number(uint64(len(texts)))
+	for text := range texts {
+		e.text(text)
+	}
+}
+
+func (d *decoder) set(texts map[string]bool) {
+	for range d.number() {
+		texts[d.text()] = true
+	}
+}
+
 func (e *encoder) state(s *plan.State) {
 	if e.number(uint64(s.Kind)); s.Kind == plan.None {
 		return

@@ -42,6 +42,7 @@ func (r *round) fetch(ctx context.Context, steps []*plan.Step) {
 			case s.Op == plan.Remove:
 				place(placement{s, &swap{slot: rand.Text(), path: s.Path, old: s.Entry.Now[plan.Local]}})
 			case !r.mayTry(s):
+			case isModeOnly(s) && r.fetchMode(s):
 			case !isNew[path.Dir(s.Path)] && r.isTaken(s):
 			case s.Op == plan.Mkdir:
 				isNew[s.Path] = true
@@ -81,9 +82,32 @@ func (r *round) fill(ctx context.Context, stager *transfer.Stager, p *parcel, st
 }
 
 func (r *round) stageDir(s *plan.Step, staged *swap) bool {
-	err := r.onDisk(func() error { return r.root.Mkdir(staged.name(), r.dirMode(r.saved.info(s.Entry))) })
-	r.fail(s, r.ifAlike(s.Path, r.explain(s.Path, err)))
+	first, err := r.firstSlot(staged)
+	if err == nil {
+		err = r.onDisk(func() error { return r.root.Mkdir(workDir+"/"+first, r.dirMode(r.saved.info(s.Entry))) })
+		err = r.explain(s.Path, err)
+	}
+	if err == nil {
+		err = r.leaveWorkshop(first, staged)
+	}
+	r.fail(s, r.ifAlike(s.Path, err))
 	return err == nil
+}
+
+// firstSlot returns where in the corner an entry is made. One in a parcel is made in its place there.
+func (r *round) firstSlot(staged *swap) (string, error) {
+	if path.Dir(staged.slot) != "." {
+		return staged.slot, nil
+	}
+	workshop, err := r.workshopFor(staged.path)
+	return path.Join(workshop, staged.slot), err
+}
+
+func (r *round) leaveWorkshop(first string, staged *swap) error {
+	if first == staged.slot {
+		return nil
+	}
+	return r.explain(staged.path, r.onDisk(func() error { return r.root.Rename(workDir+"/"+first, staged.name()) }))
 }
 
 // isTaken fails a step for a new name that the disk has already, so that no run fetches what cannot be placed.
@@ -101,7 +125,7 @@ func (r *round) isTaken(s *plan.Step) bool {
 // ifTaken makes a race of the errors which show that a name, or its directory, is not as it was scanned.
 func (r *round) ifTaken(name string, err error) error {
 	switch {
-	case errors.Is(err, syscall.ENOTDIR), errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, syscall.ENOTDIR), errors.Is(err, syscall.ENOTEMPTY), errors.Is(err, fs.ErrNotExist):
 		return raced{r.explain(name, err)}
 	case errors.Is(err, fs.ErrExist):
 		return raced{fmt.Errorf("%s: %w", r.local(name), errSameName)}
@@ -130,8 +154,16 @@ func (r *round) stage(ctx context.Context, stager *transfer.Stager, s *plan.Step
 			info.Mode = staged.old.Mode
 		}
 		info.Mode |= 0o400 // or it could never be compared
+		first, err := r.firstSlot(staged)
+		if r.fail(s, err); err != nil {
+			done(nil)
+			return nil
+		}
 		summer := newSummer()
-		stager.Stage(ctx, slot, s.Path, info, summer, func(file fs.FileInfo, err error) {
+		stager.Stage(ctx, first, s.Path, info, summer, func(file fs.FileInfo, err error) {
+			if err == nil {
+				err = r.leaveWorkshop(first, staged)
+			}
 			var made plan.State
 			if err == nil && file.Mode().IsRegular() {
 				made = fileState(file)
@@ -210,6 +242,7 @@ func (r *round) tryToPlace(p placement) {
 		}
 		r.report(inner.Step)
 		r.record.swapped(inner.swap, inner.Entry, inner.agreed)
+		r.tracePlaced(inner.Path, inner.agreed[plan.Local].Kind)
 	}
 }
 
@@ -227,14 +260,7 @@ func (r *round) placeOne(p placement) (err error) {
 	}
 	r.reached("place")
 	began := time.Now()
-	switch {
-	case p.Op == plan.Remove:
-		err = r.root.Rename(p.Path, p.spare())
-	case p.old.Kind == plan.None:
-		err = renames.NoReplace(r.root, p.name(), p.Path)
-	default:
-		err = renames.Replace(r.root, p.name(), p.Path, p.spare())
-	}
+	err = r.changeIn(path.Dir(p.Path), func() error { return r.rename(p) })
 	r.reached("placed")
 	r.record.touch(p.Path)
 	if err != nil {
@@ -248,8 +274,25 @@ func (r *round) placeOne(p placement) (err error) {
 		agreed[plan.Local].Mark = r.markAfterRename(p.Path, agreed[plan.Local].Mark, began)
 	}
 	r.report(p.Step)
+	if p.KeepsMode {
+		r.noteModeLeft(p.Entry.Now, agreed)
+	}
 	r.record.swapped(p.swap, p.Entry, agreed)
+	r.tracePlaced(p.Path, agreed[plan.Local].Kind)
 	return nil
+}
+
+// rename changes the name in the folder.
+func (r *round) rename(p placement) error {
+	switch {
+	case p.Op == plan.Remove && p.old.Kind == plan.Dir: // Only an empty one can go, so nothing need be kept.
+		return r.root.Remove(p.Path + "/")
+	case p.Op == plan.Remove:
+		return r.root.Rename(p.Path, p.spare())
+	case p.old.Kind == plan.None:
+		return renames.NoReplace(r.root, p.name(), p.Path)
+	}
+	return renames.Replace(r.root, p.name(), p.Path, p.spare())
 }
 
 // checkUnchanged spares most edits that are made during a run the way through the corner.

@@ -100,7 +100,7 @@ func (r *run) recall(ctx context.Context, dir *plan.Entry, prefix string) bool {
 	if agreed.Kind != plan.Dir || !agreed.Mark.Flag || agreed.Sum != dir.Now[plan.Saved].Sum {
 		return false
 	}
-	if r.mayBeForged(ctx, prefix) {
+	if r.mustList(ctx, prefix) {
 		return false
 	}
 	for _, e := range dir.Children {
@@ -118,10 +118,12 @@ func (r *run) recall(ctx context.Context, dir *plan.Entry, prefix string) bool {
 	return true
 }
 
-// mayBeForged reports whether a directory is protected. Colluding users can forge the hashes above such a one.
-func (r *run) mayBeForged(ctx context.Context, prefix string) bool {
-	chain, err := r.client.ChainOf(ctx, r.remote(prefix+"_"))
-	return chain != 0 || err != nil
+// mustList reports whether a directory's hash says too little. Colluding users can forge those above a protected one.
+// It also learns whether the directory is private, which changes no hash while it is empty.
+func (r *run) mustList(ctx context.Context, prefix string) bool {
+	dir := r.remote(prefix)
+	chain, err := r.client.ChainOf(ctx, inside(dir))
+	return chain != 0 || err != nil || r.notePrivate(ctx, dir) != nil
 }
 
 func (r *run) listDir(ctx context.Context, dir *plan.Entry, prefix string, info *client.Info) error {
@@ -169,6 +171,9 @@ func (r *run) listOne(ctx context.Context, e *plan.Entry, name string, info *cli
 	switch {
 	case r.Exclude.Match(name, info.IsDir()):
 		*now = plan.State{Kind: plan.Excluded}
+		if info.IsDir() {
+			r.notePrivate(ctx, r.remote(name)) // It may be excluded because this device may not look there.
+		}
 		return
 	case transfer.IsSpecial(info):
 		*now = plan.State{Kind: plan.Unknown}

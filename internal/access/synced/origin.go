@@ -52,6 +52,7 @@ func (r *run) adoptRecord(local *scanned) error {
 	}
 	switch {
 	case known.isNew, r.Anew:
+		r.traceAgreed()
 		clear(known.private)
 	case err != nil:
 		return err
@@ -71,6 +72,7 @@ func (r *run) adoptRecord(local *scanned) error {
 		}
 		return nil
 	}
+	r.traceAgreed()
 	known.origin = here
 	known.restart(r.top, generation)
 	return nil
@@ -98,7 +100,7 @@ func (r *run) askIfSameTop(ctx context.Context) error {
 
 // adoptCopy is for a folder that has been copied or restored. That may still be going on, and its files may be older than its record.
 func (r *run) adoptCopy(local *scanned, here origin) error {
-	r.record.load()
+	r.traceAgreed()
 	if err := r.enter(local); err != nil {
 		return err
 	}
@@ -115,14 +117,24 @@ func (r *run) adoptCopy(local *scanned, here origin) error {
 // forgetChanged drops the agreement on each entry that is not as agreed here. It returns the path of one that is missing, if any is.
 func (r *run) forgetChanged(dir *plan.Entry, prefix string) (missing string) {
 	for _, e := range dir.Children {
+		r.readIfSent(prefix+e.Name, e)
+		if e.Sent != nil && !haveSameContents(e.Now[plan.Local], e.Sent[plan.Local]) { // The file was copied before that update, and the record after.
+			r.record.agree(prefix+e.Name, e, e.Agreed)
+		}
 		switch now, agreed := e.Now[plan.Local], e.Agreed[plan.Local]; {
-		case agreed.Kind == plan.None, now.Kind == plan.Excluded:
+		case now.Kind == plan.Excluded:
+		case e.Sent != nil && now.Kind != plan.Dir:
+			e.Sent[plan.Local].Mode = now.Mode
+		case agreed.Kind == plan.None, e.Sent != nil:
+			r.forgetChanged(e, prefix+e.Name+"/") // Nothing is agreed there, but some may be in doubt.
 		case now.Kind == plan.None:
-			if !r.Exclude.Match(prefix+e.Name, agreed.Kind == plan.Dir) {
+			if !r.Exclude.Match(prefix+e.Name, agreed.Kind == plan.Dir) && !r.record.covered[prefix+e.Name] {
 				return prefix + e.Name
 			}
 		case !haveSameContents(now, agreed):
 			r.record.agree(prefix+e.Name, e, plan.Pair{})
+		case now.Kind == plan.File: // Not every way to copy keeps the mode.
+			r.record.acceptMode(e, now.Mode)
 		default:
 			if missing = r.forgetChanged(e, prefix+e.Name+"/"); missing != "" {
 				return missing
@@ -130,6 +142,16 @@ func (r *run) forgetChanged(dir *plan.Entry, prefix string) (missing string) {
 		}
 	}
 	return ""
+}
+
+// readIfSent gives a Sum to a file that may be the one which an update in doubt has sent.
+func (r *run) readIfSent(name string, e *plan.Entry) {
+	now := &e.Now[plan.Local]
+	if e.Sent != nil && now.Kind == plan.File && now.Sum == [32]byte{} && now.Mark.Size == e.Sent[plan.Local].Mark.Size {
+		if read, err := r.readFile(name, discard); err == nil {
+			*now = read
+		}
+	}
 }
 
 // memos is the folder in which a home remembers the folders that it has synced, or "" to remember nothing.

@@ -10,11 +10,10 @@ import (
 	"maps"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/sys/durable"
@@ -34,21 +33,25 @@ type record struct {
 	generation uint32
 	origin     origin
 	memos      memos
-	private    map[string]bool  // see private.go
-	summary    summary          // of the first frame
-	top        *plan.Entry      // nil until load
-	undecoded  *decoder         // that has top
-	swaps      map[string]*swap // by slot, for as long as they may have files in the corner
+	flushed    func(names []string) // see Options
+	private    map[string]bool      // see private.go
+	covered    map[string]bool      // the entries on which another disk has been mounted
+	summary    summary              // of the first frame
+	surveyed   digest               // see traces.go
+	traces     traces               // nil until load
+	top        *plan.Entry          // nil until load
+	undecoded  *decoder             // that has top
+	swaps      map[string]*swap     // by slot, for as long as they may have files in the corner
 
 	mu      sync.Mutex
 	isDirty bool            // the first frame is not all there is to know
 	notes   encoder         // that are not in the file yet
-	touched map[string]bool // the local directories whose names may not be on disk yet
+	touched map[string]bool // the local files whose bytes, and directories whose names, may not be on disk yet
 	file    *os.File        // for appending, or nil
 }
 
-// recordFormat opens the first frame. Format 1 has no summary.
-const recordFormat = 2
+// recordFormat opens the first frame. Format 1 has no summary, and format 2 neither traces nor covered entries.
+const recordFormat = 3
 
 // The kinds of notes.
 const (
@@ -67,7 +70,9 @@ func (r *run) readRecord() error {
 	if err != nil {
 		return err
 	}
-	r.record = &record{root: r.root, box: box, memos: r.memos(), isNew: true, private: map[string]bool{}, swaps: map[string]*swap{}, touched: map[string]bool{}}
+	r.record = &record{root: r.root, box: box, memos: r.memos(), isNew: true}
+	r.record.private, r.record.covered, r.record.swaps, r.record.touched = map[string]bool{}, map[string]bool{}, map[string]*swap{}, map[string]bool{}
+	r.record.flushed = r.Options.flushed
 	var data []byte
 	if r.root != nil {
 		if data, err = r.root.ReadFile(recordFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -121,20 +126,29 @@ func (r *record) decode(d *decoder, format uint64) {
 		s := d.swap()
 		r.swaps[s.slot] = s
 	}
-	for range d.number() {
-		r.private[d.text()] = true
-	}
+	d.set(r.private)
 	if format > 1 {
 		r.summary = summary{digest{d.number(), d.number()}, [32]byte(d.take(32))}
+	}
+	if format > 2 {
+		r.surveyed = digest{d.number(), d.number()}
+		d.set(r.covered)
 	}
 	r.undecoded = d
 }
 
-// load comes before any use of the tree.
+// load comes before any use of the tree or the traces.
 func (r *record) load() {
-	if r.top == nil {
-		r.top = new(plan.Entry)
-		r.undecoded.entry(r.top)
+	if r.top != nil {
+		return
+	}
+	r.top, r.traces = &plan.Entry{Agreed: plan.Dirs}, traces{}
+	if d := r.undecoded; d != nil {
+		d.entry(r.top)
+		for len(d.rest) > 0 {
+			name := d.text()
+			r.traces[name] = d.state()
+		}
 	}
 	r.undecoded = nil
 }
@@ -155,6 +169,9 @@ func (r *run) replay(notes *decoder) error {
 			agreed, isDone, err := r.outcome(s, e.Agreed)
 			if err != nil {
 				return err
+			}
+			if agreed != e.Agreed {
+				delete(r.record.traces, s.path)
 			}
 			e.Agree(agreed)
 			isPlaced = isDone
@@ -177,8 +194,23 @@ func (r *record) reach(name string) *plan.Entry {
 	return e
 }
 
+// find returns the entry at a path, or nil.
+func (r *record) find(name string) *plan.Entry {
+	e := r.top
+	for part := range strings.SplitSeq(name, "/") {
+		if e != nil {
+			e = e.Child(part)
+		}
+	}
+	return e
+}
+
 // restart forgets the agreement.
 func (r *record) restart(top string, generation uint32) {
+	if r.load(); top != r.path {
+		clear(r.traces)
+	}
+	clear(r.covered)
 	r.path, r.generation, r.top, r.isDirty = top, generation, &plan.Entry{Agreed: plan.Dirs}, true
 }
 
@@ -186,10 +218,27 @@ func (r *record) restart(top string, generation uint32) {
 func (r *record) agree(name string, e *plan.Entry, agreed plan.Pair) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.restOn(name, e, agreed)
 	r.set(name, e, agreed)
 	r.notes.number(noteAgreed)
 	r.notes.text(name)
 	r.notes.pair(&agreed)
+}
+
+// restOn has what the user has made of an entry reach the disk before an agreement on it does. Otherwise a loss of power
+// would take the entry back, and that would look like the user's next edit. r.mu is held.
+func (r *record) restOn(name string, e *plan.Entry, agreed plan.Pair) {
+	now, was := agreed[plan.Local], e.Agreed[plan.Local]
+	if e.Sent != nil {
+		was = e.Sent[plan.Local]
+	}
+	if now.Mark.Flag, was.Mark.Flag = false, false; now == was {
+		return
+	}
+	r.touched[path.Dir(name)] = true
+	if now.Kind == plan.File {
+		r.touched[name] = true
+	}
 }
 
 // swapped is agree for the outcome of a swap, which needs no note.
@@ -197,6 +246,7 @@ func (r *record) swapped(s *swap, e *plan.Entry, agreed plan.Pair) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.set(s.path, e, agreed)
+	delete(r.traces, s.path)
 	if s.old.Kind == plan.None { // It has left nothing in the corner.
 		delete(r.swaps, s.slot)
 	}
@@ -233,6 +283,7 @@ func (r *record) touch(name string) {
 func (r *record) sending(batch []edit) error {
 	r.mu.Lock()
 	for _, e := range batch {
+		r.restOn(e.Path, e.Entry, e.agreed)
 		r.reach(e.Path).Sent = &e.agreed
 		r.notes.number(noteSending)
 		r.notes.text(e.Path)
@@ -269,7 +320,7 @@ func (r *record) appendNotes() (isWritten bool, err error) {
 	notes, touched := r.notes, r.touched
 	r.notes, r.touched, r.isDirty = nil, map[string]bool{}, true
 	r.mu.Unlock()
-	if err = r.syncDirs(touched); err == nil && r.file == nil {
+	if err = r.flush(touched); err == nil && r.file == nil {
 		r.file, err = r.root.OpenFile(recordFile, os.O_WRONLY|os.O_APPEND, 0)
 	}
 	if err == nil {
@@ -309,18 +360,13 @@ func (r *record) explain(err error) error {
 	return fmt.Errorf("cannot write the record in %s, or its count in the home: %w", path.Join(r.root.Name(), Corner), err)
 }
 
-func (r *record) syncDirs(dirs map[string]bool) error {
-	var group errgroup.Group
-	group.SetLimit(maxScanners)
-	for dir := range dirs {
-		group.Go(func() error {
-			if err := durable.SyncDirIn(r.root, dir); !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			return nil
-		})
+func (r *record) flush(touched map[string]bool) error {
+	names := slices.Collect(maps.Keys(touched))
+	err := durable.SyncAllIn(r.root, names)
+	if err == nil {
+		r.flushed(names)
 	}
-	return group.Wait()
+	return err
 }
 
 // save writes the file anew, unless it holds all already. No step may be under way.
@@ -346,18 +392,22 @@ func (r *record) save() error {
 	for _, s := range r.swaps {
 		whole.swap(s)
 	}
-	whole.number(uint64(len(r.private)))
-	for dir := range r.private {
-		whole.text(dir)
-	}
+	whole.set(r.private)
 	r.load()
 	summary := r.summarize()
 	whole.number(summary.local[0])
 	whole.number(summary.local[1])
 	whole = append(whole, summary.saved[:]...)
+	whole.number(r.surveyed[0])
+	whole.number(r.surveyed[1])
+	whole.set(r.covered)
 	whole.entry(r.top)
+	for name, trace := range r.traces {
+		whole.text(name)
+		whole.state(&trace)
+	}
 	r.close()
-	err := r.syncDirs(r.touched)
+	err := r.flush(r.touched)
 	if err == nil {
 		err = r.countWrite(func() error { return r.replaceFile(r.seal(whole)) })
 	}

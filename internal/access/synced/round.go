@@ -21,33 +21,22 @@ type round struct {
 	*run
 	hasSaved  bool         // an update was sent
 	mayRemove func() error // asks MayRemove once
-	// originals are the late removals of saved files, by the sum that each had here.
-	originals map[[32]byte][]*plan.Step
+	moves     moves
+	workshops sync.Map // see workshopFor
+	rooms     rooms
 
 	mu         sync.Mutex
 	postponed  map[string]error // the entries that have changed since the plan, and are for the next one
-	hasMoved   bool             // a version has a new name, which the next plan must copy
+	hasMoved   bool             // a version has a new name or mode, which the next plan must copy
 	hasChanged bool
 	undone     map[string]bool // the directories that hold an entry which was to be removed, and was not
+	unmade     map[string]bool // the names of the exchanges that were not done
 	uncopied   map[likeness]bool
+	conflicts  []*plan.Step // whose versions are to be moved aside
 }
 
 func newRound(r *run) *round {
-	return &round{run: r, originals: map[[32]byte][]*plan.Step{}, postponed: map[string]error{}, undone: map[string]bool{}, uncopied: map[likeness]bool{}}
-}
-
-// A likeness is what a file keeps when it is moved on one side.
-type likeness struct {
-	side          plan.Side
-	sum           [32]byte
-	size, modTime int64
-}
-
-func likenessOf(side plan.Side, s plan.State) likeness {
-	if side == plan.Saved || s.Kind != plan.File {
-		return likeness{side: side, sum: s.Sum}
-	}
-	return likeness{side: side, size: s.Mark.Size, modTime: s.Mark.ModTime}
+	return &round{run: r, postponed: map[string]error{}, undone: map[string]bool{}, unmade: map[string]bool{}, uncopied: map[likeness]bool{}}
 }
 
 // A raced error means that a side is no longer as the plan saw it.
@@ -57,10 +46,7 @@ func (e raced) Unwrap() error { return e.error }
 
 // carryOut removes last, unless a name is needed. So a file that was moved is at its new place before it leaves the old one.
 func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
-	if err := r.checkNoneLeavesPrivate(steps); err != nil {
-		return err
-	}
-	r.notePrivateIDs(true)
+	r.Refusals.keepOnly(steps)
 	if len(steps) == 0 {
 		return nil
 	}
@@ -70,6 +56,7 @@ func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
 		}
 	}
 	r.mayRemove = sync.OnceValue(func() error { return r.MayRemove(ctx) })
+	r.moves = r.findMoves(steps)
 	var early, makes, late [2][]*plan.Step
 	for i := range steps {
 		switch s := &steps[i]; {
@@ -84,24 +71,17 @@ func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
 		}
 	}
 	r.walk.Wait()
-	for _, s := range late[plan.Saved] {
-		if old := s.Entry.Agreed[plan.Local]; old.Kind.IsLeaf() {
-			r.originals[old.Sum] = append(r.originals[old.Sum], s)
-		}
-	}
-	for _, phase := range [][2][]*plan.Step{early, makes, late} {
-		if r.DryRun {
-			r.rehearse(ctx, slices.Concat(phase[:]...))
-			continue
-		}
-		r.send(ctx, slices.DeleteFunc(phase[plan.Saved], isRemoved))
-		r.fetch(ctx, phase[plan.Local])
-	}
+	r.moveAllAside(ctx)
 	if r.DryRun {
+		r.rehearse(ctx, slices.Concat(early[plan.Local], makes[plan.Local], makes[plan.Saved], early[plan.Saved], late[plan.Local], late[plan.Saved]))
 		return nil
 	}
+	r.sendInOrder(ctx, early[plan.Saved], makes[plan.Saved])
+	r.fetch(ctx, early[plan.Local])
+	r.fetch(ctx, makes[plan.Local])
+	r.sendRemovals(ctx, late[plan.Saved])
+	r.fetch(ctx, late[plan.Local])
 	err := r.onDisk(func() error {
-		r.notePrivateIDs(false)
 		if !r.hasSaved && ctx.Err() == nil { // which spares finish a second write
 			r.noteTrees(r.record.top)
 		}
@@ -153,8 +133,10 @@ func (r *round) fail(s *plan.Step, err error) {
 
 // noteUndone keeps the steps that rest on s from being done. r.mu is held.
 func (r *round) noteUndone(s *plan.Step, keepsOriginal bool) {
-	if from := s.To.Other(); s.Op == plan.Copy && keepsOriginal {
-		r.uncopied[likenessOf(from, s.Entry.Now[from])] = true
+	if keepsOriginal {
+		for _, like := range r.moves.brought(s) {
+			r.uncopied[like] = true
+		}
 	}
 	for dir := path.Dir(s.Path); s.Op == plan.Remove && dir != "." && !r.undone[dir]; dir = path.Dir(dir) {
 		r.undone[dir] = true
@@ -168,13 +150,12 @@ func (r *round) noteUndone(s *plan.Step, keepsOriginal bool) {
 func (r *round) mayTry(s *plan.Step) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	from := s.To.Other()
-	isMoved := s.Op == plan.Remove && s.Entry.Agreed[from].Kind.IsLeaf() && r.uncopied[likenessOf(from, s.Entry.Agreed[from])]
+	isMoved := slices.ContainsFunc(taken(s), func(like likeness) bool { return r.uncopied[like] })
 	isHeld, isByName := r.walk.Context().Err() != nil || isMoved || r.undone[s.Path], false
 	for name := s.Path; name != "." && !isHeld; name = path.Dir(name) {
 		_, hasFailed := r.leftOut.Load(name)
 		isByName = errors.Is(r.postponed[name], errSameName)
-		isHeld = hasFailed || r.postponed[name] != nil
+		isHeld = hasFailed || r.postponed[name] != nil || r.unmade[name]
 	}
 	if isHeld {
 		r.noteUndone(s, !isByName)
@@ -239,7 +220,7 @@ func (r *round) resolve(ctx context.Context, s *plan.Step) {
 	case s.Op == plan.Compare:
 		r.walk.File(0, func() error { r.fail(s, r.compare(ctx, s)); return nil })
 	case s.Op == plan.MoveAside:
-		r.walk.File(0, func() error { r.fail(s, r.moveAside(ctx, s)); return nil })
+		r.noteConflict(s)
 	case s.To == plan.Local:
 		r.fail(s, fmt.Errorf("%s is now a file, but the folder %s holds entries that are not synced: move that away", r.remote(s.Path), r.local(s.Path)))
 	default:
@@ -267,7 +248,12 @@ func (r *round) compare(ctx context.Context, s *plan.Step) error {
 		}
 	}
 	if !isSame {
-		return r.moveAside(ctx, s)
+		r.noteConflict(s)
+		return nil
+	}
+	if now, old := agreed, s.Entry.Agreed; local.Kind == plan.File && old[plan.Local].Kind == plan.File && local.Mode != saved.Mode {
+		agreed[plan.Local].Mode, agreed[plan.Saved].Mode = old[plan.Local].Mode, old[plan.Saved].Mode
+		r.noteModeLeft(now, agreed)
 	}
 	r.record.agree(s.Path, s.Entry, agreed)
 	return nil
@@ -281,7 +267,30 @@ func ifVanished(err error) error {
 	return err
 }
 
-// moveAside needs no record. With the name free, the other side's version is the only one that has changed, and is copied.
+// noteConflict forgets the agreement on a file, or the name that is freed would look like the user's deletion of that version.
+func (r *round) noteConflict(s *plan.Step) {
+	r.mu.Lock()
+	r.conflicts = append(r.conflicts, s)
+	r.noteUndone(s, true) // until the next round
+	r.mu.Unlock()
+	if s.Entry.Agreed[plan.Local].Kind.IsLeaf() {
+		r.record.agree(s.Path, s.Entry, plan.Pair{})
+	}
+}
+
+func (r *round) moveAllAside(ctx context.Context) {
+	if len(r.conflicts) > 0 && !r.DryRun {
+		if err := r.onDisk(func() error { _, err := r.record.appendNotes(); return err }); err != nil {
+			r.walk.Fail(err)
+		}
+	}
+	for _, s := range r.conflicts {
+		r.walk.File(0, func() error { r.fail(s, r.moveAside(ctx, s)); return nil })
+	}
+	r.walk.Wait()
+}
+
+// moveAside frees a name. The next plan then copies both versions.
 func (r *round) moveAside(ctx context.Context, s *plan.Step) (err error) {
 	change := changeOf(Conflict, s.To, s.Path, s.Entry.Now[s.To])
 	switch {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -63,7 +64,7 @@ func (s *scanner) read(d *scanned, name string) {
 	d.digest = s.digestDir(strings.TrimPrefix(name+"/", "./"), d.infos)
 	d.below = make([]*scanned, len(d.infos))
 	for i, info := range d.infos {
-		if !info.IsDir() || isReserved(info.Name()) {
+		if _, isUnread := info.(unreadEntry); isUnread || !info.IsDir() || isReserved(info.Name()) {
 			continue
 		}
 		below := path.Join(name, info.Name())
@@ -71,7 +72,7 @@ func (s *scanner) read(d *scanned, name string) {
 			continue
 		}
 		// Once it is unmounted, another disk would look like a directory whose files have all been deleted.
-		child := &scanned{isAlien: fileid.StatOf(info).Device != s.device || s.folder.IsMountPoint(below)}
+		child := &scanned{isAlien: fileid.StatOf(info).Device != s.device}
 		d.below[i] = child
 		if !child.isAlien && !s.group.TryGo(func() error { s.read(child, below); return nil }) {
 			s.read(child, below)
@@ -79,23 +80,64 @@ func (s *scanner) read(d *scanned, name string) {
 	}
 }
 
-func (s *scanner) readDir(name string) ([]fs.FileInfo, error) {
-	if err := s.walk.Context().Err(); err != nil {
+var errOtherDisk = errors.New("is on another disk: exclude it, and sync it by itself")
+
+// An unreadEntry stands for one that cannot be looked at, or must not be: a mount may have hung. It may be a directory.
+type unreadEntry struct {
+	name string
+	err  error
+}
+
+func (e unreadEntry) Name() string     { return e.name }
+func (unreadEntry) Size() int64        { return 0 }
+func (unreadEntry) Mode() fs.FileMode  { return fs.ModeDir | fs.ModeIrregular }
+func (unreadEntry) ModTime() time.Time { return time.Time{} }
+func (unreadEntry) IsDir() bool        { return true }
+func (unreadEntry) Sys() any           { return nil }
+
+func (r *run) readDir(name string) (infos []fs.FileInfo, err error) {
+	if err := r.walk.Context().Err(); err != nil {
 		return nil, err
 	}
-	dir, err := s.root.Open(name)
-	if err != nil {
-		return nil, s.explain(name, err)
+	holdsMount := r.folder.HoldsMountPoint(name)
+	if !holdsMount {
+		infos, err = inDir(r.root, name, (*os.File).Readdir)
 	}
-	defer dir.Close()
-	infos, err := dir.Readdir(-1)
+	if holdsMount || err != nil {
+		infos, err = r.readOneByOne(name)
+	}
 	if err != nil {
-		return nil, s.explain(name, err)
+		return nil, r.explain(name, err)
 	}
 	if slices.ContainsFunc(infos, func(info fs.FileInfo) bool { return info.Name() == "key" }) {
-		return infos, s.folder.CheckDir(name)
+		return infos, r.folder.CheckDir(name)
 	}
 	return infos, nil
+}
+
+func inDir[T any](root *os.Root, name string, read func(*os.File, int) ([]T, error)) ([]T, error) {
+	dir, err := root.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	return read(dir, -1)
+}
+
+// readOneByOne is slower than Readdir, but one entry can neither fail nor hang it.
+func (r *run) readOneByOne(dir string) (infos []fs.FileInfo, _ error) {
+	names, err := inDir(r.root, dir, (*os.File).Readdirnames)
+	for _, name := range names {
+		below := path.Join(dir, name)
+		if r.folder.IsMountPoint(below) {
+			infos = append(infos, unreadEntry{name, errOtherDisk})
+		} else if info, err := r.root.Lstat(below); err == nil {
+			infos = append(infos, info)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			infos = append(infos, unreadEntry{name, r.explain(below, err)})
+		}
+	}
+	return infos, err
 }
 
 // isReserved reports whether a name is never synced, at any depth. A folder below may be synced with another directory.
@@ -136,9 +178,10 @@ func (r *run) enterDir(dir *plan.Entry, prefix string, d *scanned) {
 	}
 }
 
+func spelling(name string) string { return norm.NFC.String(strings.TrimRight(name, ". ")) }
+
 // restoreSpellings undoes what some disks do to a name: they decompose its accents, or drop a dot at its end. That is no rename.
 func (r *run) restoreSpellings(dir *plan.Entry, prefix string, names []string) {
-	spelling := func(name string) string { return norm.NFC.String(strings.TrimRight(name, ". ")) }
 	var strangers map[string]int
 	for i, name := range names {
 		if e := dir.Child(name); e == nil || e.Agreed[plan.Local].Kind == plan.None {
@@ -170,11 +213,17 @@ func (r *run) restoreSpellings(dir *plan.Entry, prefix string, names []string) {
 func (r *run) enterOne(e *plan.Entry, prefix string, info fs.FileInfo, below *scanned) {
 	now := &e.Now[plan.Local]
 	now.Kind = plan.Unknown
+	unread, isUnread := info.(unreadEntry)
 	switch kind := info.Mode().Type(); {
-	case isReserved(e.Name) && prefix == "":
+	case isReserved(e.Name) && (r.dropWorkshop(prefix+e.Name) || prefix == ""):
 		now.Kind = plan.None
 	case isReserved(e.Name), len(r.Exclude) > 0 && r.Exclude.Match(prefix+e.Name, info.IsDir()):
 		now.Kind = plan.Excluded
+	case unread.err == errOtherDisk, below != nil && below.isAlien:
+		r.record.cover(prefix + e.Name)
+		r.leaveOut(prefix+e.Name, fmt.Errorf("%s %w", r.local(prefix+e.Name), errOtherDisk))
+	case isUnread:
+		r.leaveOut(prefix+e.Name, unread.err)
 	case kind == 0:
 		r.enterFile(e, prefix, info)
 	case kind == fs.ModeSymlink:
@@ -182,8 +231,6 @@ func (r *run) enterOne(e *plan.Entry, prefix string, info fs.FileInfo, below *sc
 		r.enterRead(e, prefix+e.Name, state, err)
 	case kind != fs.ModeDir:
 		r.passOver(prefix+e.Name, transfer.NotPlain(r.local(prefix+e.Name)))
-	case below.isAlien:
-		r.leaveOut(prefix+e.Name, fmt.Errorf("%s is on another disk: exclude it, and sync it by itself", r.local(prefix+e.Name)))
 	case below.err != nil:
 		r.enterRead(e, prefix+e.Name, plan.State{}, below.err)
 	default:
@@ -203,6 +250,9 @@ func (r *run) enterRead(e *plan.Entry, name string, state plan.State, err error)
 
 func (r *run) enterFile(e *plan.Entry, prefix string, info fs.FileInfo) {
 	now, agreed := fileState(info), &e.Agreed[plan.Local]
+	if agreed.Kind == plan.File && agreed.Mode != now.Mode && !r.keepsModes() {
+		r.record.acceptMode(e, now.Mode)
+	}
 	switch {
 	case agreed.Kind != plan.File || agreed.Mark.Size != now.Mark.Size:
 		e.Now[plan.Local] = now

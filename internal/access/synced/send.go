@@ -3,6 +3,7 @@ package synced
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"forkguard.dev/forkguard/client"
@@ -36,8 +37,9 @@ func inBatches[T any](maxBatch int, produce func(chan<- T), use func([]T)) {
 // An edit is the changes that carry out one step on the saved side.
 type edit struct {
 	*plan.Step
-	changes []client.Change
-	agreed  plan.Pair // once they have applied, but for the saved version's number
+	changes  []client.Change
+	agreed   plan.Pair // once they have applied, but for the saved version's number
+	isRename bool
 }
 
 // send carries out steps on the saved side, in their order but for the copies.
@@ -76,16 +78,21 @@ func (r *round) edit(ctx context.Context, s *plan.Step) (edit, error) {
 	}
 	switch {
 	case s.Op == plan.Mkdir:
-		attr := client.Attr{Mode: transfer.SavedMode(s.Entry.Now[plan.Local].Mode)}
-		return edit{s, []client.Change{client.EnsureDir(name, attr)}, plan.Dirs}, nil
+		attr := client.Attr{Mode: r.savedMode(s.Entry.Now[plan.Local].Mode)}
+		return edit{Step: s, changes: []client.Change{client.EnsureDir(name, attr)}, agreed: plan.Dirs}, nil
 	case s.Op == plan.Remove && old.Kind == plan.Dir:
-		return edit{s, []client.Change{client.Rmdir(name)}, plan.Pair{}}, nil
+		return edit{Step: s, changes: []client.Change{client.Rmdir(name)}, agreed: plan.Pair{}}, nil
 	case s.Op == plan.Remove:
-		return edit{s, []client.Change{client.Unlink(name).IfVersion(old.Mark.ID)}, plan.Pair{}}, nil
+		return edit{Step: s, changes: []client.Change{client.Unlink(name).IfVersion(old.Mark.ID)}, agreed: plan.Pair{}}, nil
+	case isModeOnly(s):
+		return r.sendMode(ctx, s)
+	}
+	if err := r.checkRoom(ctx, s); err != nil {
+		return edit{}, err
 	}
 	write, source, made, err := r.upload(ctx, s)
 	if err != nil {
-		return edit{}, err
+		return edit{}, r.ifNoRoom(s, err)
 	}
 	e := edit{Step: s, agreed: s.Outcome(source, made)}
 	switch {
@@ -120,7 +127,10 @@ func (r *round) upload(ctx context.Context, s *plan.Step) (write client.Change, 
 		}
 		return write, source, made, err
 	}
-	mode := transfer.SavedMode(source.Mode)
+	if source.Mark.ID != s.Entry.Now[plan.Local].Mark.ID && len(r.record.private) > 0 { // Nobody has looked where this one has come from.
+		return write, source, made, raced{fmt.Errorf("%s: %w", r.local(s.Path), errChanging)}
+	}
+	mode := r.savedMode(source.Mode)
 	if s.KeepsMode {
 		mode = new(s.Entry.Now[plan.Saved].Mode)
 	}
@@ -138,41 +148,72 @@ func (r *round) save(ctx context.Context, batch []edit) {
 		return
 	}
 	err := r.apply(ctx, batch)
-	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrNotExist) {
-		if err := r.askIfSameTop(ctx); err != nil {
-			r.walk.Fail(err)
-			return
-		}
-	}
 	if errors.Is(err, client.ErrOverQuota) {
-		if removals := r.originalsOf(ctx, batch); len(removals) > 0 {
-			err = r.apply(ctx, append(removals, batch...))
-		}
+		err = r.applyAsMoves(ctx, batch, err)
 	}
-	if half := len(batch) / 2; err != nil && transfer.ConcernsOneEntry(err) && half > 0 {
+	if half := len(batch) / 2; err != nil && concernsOneEntry(err) && half > 0 {
 		r.save(ctx, batch[:half])
 		r.save(ctx, batch[half:])
 	} else {
-		r.fail(batch[0].Step, ifRefuted(err))
+		r.fail(batch[0].Step, ifRefuted(r.ifNoRoom(batch[0].Step, err)))
 	}
 }
 
-// originalsOf returns the removals of the files that a batch copies to new names. In one update with those, a rename needs no room.
-func (r *round) originalsOf(ctx context.Context, batch []edit) (removals []edit) {
-	tried := map[[32]byte]int{}
-	for _, e := range batch {
-		sum := e.agreed[plan.Local].Sum
-		r.originals[sum] = slices.DeleteFunc(r.originals[sum], isRemoved)
-		if e.Op != plan.Copy || tried[sum] >= len(r.originals[sum]) {
-			continue
+// applyAsMoves tries a batch again that a quota has refused. In one update with the removal of its old name, a file that has moved needs no room.
+func (r *round) applyAsMoves(ctx context.Context, batch []edit, refusal error) error {
+	for _, renames := range []bool{true, false} {
+		moved := r.asMoves(ctx, batch, renames)
+		if len(moved) == len(batch) {
+			break
 		}
-		original := r.originals[sum][tried[sum]]
-		tried[sum]++
-		if removal, err := r.edit(ctx, original); err == nil {
-			removals = append(removals, removal)
+		if refusal = r.apply(ctx, moved); !errors.Is(refusal, client.ErrCrossZone) {
+			break
 		}
 	}
-	return removals
+	return refusal
+}
+
+// asMoves adds to a batch the removals of the files that it copies to new names. With renames, one that is unchanged is
+// renamed instead, so that it still counts for whoever made it, and only once if it has other names.
+func (r *round) asMoves(ctx context.Context, batch []edit, renames bool) []edit {
+	var removals, rest []edit
+	isTaken := map[*plan.Entry]bool{}
+	for _, e := range batch {
+		isTaken[e.Entry] = true
+	}
+	next := map[[32]byte]int{}
+	isFree := func(s *plan.Step) bool { return s != nil && !isTaken[s.Entry] && takesAway(s) && !r.isReplaced(s) }
+	for _, e := range batch {
+		sum := e.agreed[plan.Local].Sum
+		original := r.moves.from[e.Step]
+		for same := r.moves.originals[sum]; !isFree(original) && next[sum] < len(same); next[sum]++ {
+			original = same[next[sum]]
+		}
+		if e.Op == plan.Copy && !isModeOnly(e.Step) && isFree(original) {
+			if removal, err := r.edit(ctx, original); err == nil {
+				if renames && original.Entry.Agreed[plan.Local].Sum == sum && !e.Entry.Now[plan.Saved].Kind.IsLeaf() {
+					removal, e = r.asRename(removal, e)
+				}
+				removals, isTaken[original.Entry] = append(removals, removal), true
+			}
+		}
+		rest = append(rest, e)
+	}
+	return append(removals, rest...)
+}
+
+// isReplaced reports whether this round has saved another version where a step is to remove one.
+func (r *round) isReplaced(s *plan.Step) bool {
+	return !haveSameContents(s.Entry.Agreed[plan.Saved], s.Entry.Now[plan.Saved])
+}
+
+func (r *round) asRename(removal, write edit) (edit, edit) {
+	from, old := r.remote(removal.Path), removal.Entry
+	removal.changes = []client.Change{client.Check(from).IfVersion(old.Now[plan.Saved].Mark.ID)}
+	write.changes = []client.Change{client.RenameNoReplace(from, r.remote(write.Path))}
+	write.agreed[plan.Saved], write.agreed[plan.Local].Mode = old.Agreed[plan.Saved], old.Agreed[plan.Local].Mode
+	write.isRename = true
+	return removal, write
 }
 
 // isRemoved reports whether a step is a removal that has been saved.
@@ -184,7 +225,7 @@ func (r *round) apply(ctx context.Context, batch []edit) error {
 		r.walk.Fail(err)
 		return errEnded
 	}
-	changes := r.inSameTop()
+	changes := inSameTop(r.top, r.record.id)
 	last := len(changes) - 1
 	for _, e := range batch {
 		changes = append(changes, e.changes...)
@@ -194,17 +235,26 @@ func (r *round) apply(ctx context.Context, batch []edit) error {
 	saved, err := r.client.Apply(ctx, changes...)
 	r.reached("applied")
 	r.Observer.Advanced(0)
-	if err != nil && !transfer.ConcernsOneEntry(err) {
+	if err != nil && !concernsOneEntry(err) {
 		return err // The next run settles them.
+	}
+	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrNotExist) {
+		if err := r.askIfSameTop(ctx); err != nil {
+			r.walk.Fail(err)
+		}
 	}
 	for _, e := range batch {
 		if err != nil {
 			r.record.agree(e.Path, e.Entry, e.Entry.Agreed)
 			continue
 		}
-		if last += len(e.changes); e.Op == plan.Copy {
+		if last += len(e.changes); e.Op == plan.Copy && !e.isRename {
 			e.agreed[plan.Saved].Mark.ID = saved.Version(last)
 		}
+		if e.KeepsMode || e.isRename {
+			r.noteModeLeft(e.Entry.Now, e.agreed)
+		}
+		r.Refusals.noteSaved(e.Step)
 		r.report(e.Step)
 		r.record.agree(e.Path, e.Entry, e.agreed)
 	}
@@ -212,11 +262,11 @@ func (r *round) apply(ctx context.Context, batch []edit) error {
 }
 
 // inSameTop returns the condition that keeps an update out of another directory of the top's name.
-func (r *round) inSameTop() []client.Change {
-	if r.top == "/" {
+func inSameTop(top string, id uint64) []client.Change {
+	if top == "/" {
 		return nil
 	}
-	return []client.Change{client.Check(r.top).IfID(r.record.id)}
+	return []client.Change{client.Check(top).IfID(id)}
 }
 
 // ifRefuted makes a race of a refusal which shows that a colleague has been first.

@@ -3,6 +3,8 @@
 // A run looks at both sides (scan.go, list.go), has package plan decide, and carries that out (round.go, send.go, fetch.go).
 // It loses no edit because of these rules:
 //
+//   - Both sides agree only on what is durable on both (record.go).
+//   - A deletion is sent only once whatever replaces it is saved (moves.go), and is undone if the whole folder then goes (removals.go).
 //   - Every update is conditional on the version that the plan saw.
 //   - No local file is overwritten or deleted in place. It is moved into the folder's own corner, and deleted
 //     there only once it has been read and found to be the agreed version (aside.go).
@@ -57,7 +59,11 @@ type Options struct {
 	Say    func(text string)
 	// MayRemove, unless nil, is asked before any saved entry is removed. Its error leaves them all out.
 	MayRemove func(context.Context) error
+	// Refusals is kept by a caller that makes one run after another.
+	Refusals *Refusals
 
+	// flushed is told of the local files and directories that have been forced to the disk.
+	flushed func(names []string)
 	// reached is called before each act after which a kill would leave something else behind.
 	reached func(point string)
 	// maxParcel is maxParcelEntries, but in tests.
@@ -89,6 +95,10 @@ type run struct {
 
 	saved   savedSide
 	leftOut sync.Map // the paths that have failed for good in this run
+	retired []string // see checkStillPrivate
+
+	keepsModes func() bool // see probeModes
+	lending    sync.Mutex  // see changeIn
 }
 
 // maxRounds bounds how often one run plans again, after conflicts and lost races.
@@ -102,11 +112,19 @@ func Run(ctx context.Context, c *client.Client, dir, name string, options Option
 	}
 	r := &run{Options: options.withDefaults(), client: c, dir: dir, top: path.Clean(name), walk: transfer.NewWalk(ctx, options.Observer)}
 	r.Observer = r.walk.Observer()
+	r.keepsModes = sync.OnceValue(r.probeModes)
+	if err := r.settleRemovals(ctx); err != nil {
+		r.walk.Result()
+		return err
+	}
 	err := r.run(r.walk.Context())
 	if failure := r.walk.Result(); err == nil || errors.Is(failure, client.ErrTampering) || errors.Is(err, errEnded) {
-		return failure
+		err = failure
 	}
-	return err
+	if ctx.Err() != nil || errors.As(err, new(*client.Alarm)) {
+		return err
+	}
+	return cmp.Or(r.settleRemovals(ctx), err)
 }
 
 func (o Options) withDefaults() Options {
@@ -118,6 +136,12 @@ func (o Options) withDefaults() Options {
 	}
 	if o.MayRemove == nil {
 		o.MayRemove = func(context.Context) error { return nil }
+	}
+	if o.Refusals == nil {
+		o.Refusals = new(Refusals)
+	}
+	if o.flushed == nil {
+		o.flushed = func([]string) {}
 	}
 	if o.reached == nil {
 		o.reached = func(string) {}
@@ -344,6 +368,9 @@ const calmTime = 300 * time.Millisecond
 // look fills in what both sides have now, and returns the plan.
 func (r *run) look(ctx context.Context, local *scanned) ([]plan.Step, error) {
 	top := r.record.top
+	if err := r.uncover(local); err != nil {
+		return nil, err
+	}
 	if err := r.list(ctx); err != nil {
 		return nil, err
 	}
@@ -355,6 +382,7 @@ func (r *run) look(ctx context.Context, local *scanned) ([]plan.Step, error) {
 		if ctx.Err() != nil { // Some directories were not read.
 			return nil, errEnded
 		}
+		r.hideCovered()
 		if err := r.checkPrivateStays(ctx, top, ""); err != nil {
 			return nil, err
 		}
@@ -366,7 +394,7 @@ func (r *run) look(ctx context.Context, local *scanned) ([]plan.Step, error) {
 			}
 		}
 		if len(wasMissing) == before || r.DryRun {
-			return steps, nil
+			return steps, r.keepPrivate(local, steps)
 		}
 		r.reached("calm")
 		r.onDisk(func() error { time.Sleep(calmTime); return nil })
@@ -375,6 +403,17 @@ func (r *run) look(ctx context.Context, local *scanned) ([]plan.Step, error) {
 			return nil, err
 		}
 	}
+}
+
+// keepPrivate fails if a plan would give a private entry new readers. Otherwise it records which those entries now are.
+func (r *run) keepPrivate(local *scanned, steps []plan.Step) error {
+	if err := r.checkNoneLeavesPrivate(steps); err != nil {
+		return err
+	}
+	if !r.renewTraces(local) || len(steps) == 0 || r.DryRun {
+		return nil
+	}
+	return r.onDisk(r.record.save)
 }
 
 func (r *run) checkStillThere() error {

@@ -28,11 +28,12 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// A machine syncs one folder with /team.
+// A machine syncs one folder with a directory, which is /team at first.
 type machine struct {
 	t      *testing.T
 	client *client.Client
 	dir    string
+	top    string
 	Options
 }
 
@@ -46,7 +47,7 @@ func (l logged) Skipped(why error) { l.t.Log("skipped:", why) }
 func newMachines(t *testing.T, users ...string) (all []*machine) {
 	lab := inproc.Start(t, 1, users...)
 	for _, user := range users {
-		all = append(all, &machine{t, lab.Client(user), t.TempDir(), Options{Home: lab.Home(user), Observer: logged{t}}})
+		all = append(all, &machine{t, lab.Client(user), t.TempDir(), "/team", Options{Home: lab.Home(user), Observer: logged{t}}})
 	}
 	return all
 }
@@ -80,7 +81,7 @@ func (m *machine) try(ctx context.Context) (changes []string, err error) {
 		defer mu.Unlock()
 		changes = append(changes, fmt.Sprint([]string{"local", "saved"}[c.Side], " ", c.Action, " ", c.Path))
 	}
-	err = Run(ctx, m.client, m.dir, "/team", options)
+	err = Run(ctx, m.client, m.dir, m.top, options)
 	slices.Sort(changes)
 	return changes, err
 }

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"crypto/rand"
 	"io"
 	"io/fs"
 	"os"
@@ -24,12 +23,20 @@ const SyncCorner = ".forkguard-sync"
 type Folder struct {
 	target   *target
 	boundary *boundary
+	mounting map[string]bool // the folders that hold a mount point, by their real paths
 }
 
 // NewFolder writes only through root, which must have been opened by a path that [CheckTarget] has passed.
 func NewFolder(c *client.Client, root *os.Root, options Options) (*Folder, error) {
 	bounds, err := newBoundary(root.Name())
-	return &Folder{&target{Options: options.withDefaults(), client: c, root: root, lacking: new(sync.Map)}, bounds}, err
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{&target{Options: options.withDefaults(), client: c, root: root, lacking: new(sync.Map)}, bounds, map[string]bool{}}
+	for place := range bounds.mounts {
+		f.mounting[filepath.Dir(place)] = true
+	}
+	return f, nil
 }
 
 // IsInMount reports whether the folder is part of a mount of Forkguard.
@@ -39,6 +46,11 @@ func (f *Folder) IsInMount() bool { return f.boundary.shownAt(f.boundary.top) !=
 func (f *Folder) IsMountPoint(name string) bool {
 	_, isMount := f.boundary.mounts[filepath.Join(f.boundary.top, name)]
 	return isMount
+}
+
+// HoldsMountPoint reports whether IsMountPoint is true for any entry of a directory.
+func (f *Folder) HoldsMountPoint(dir string) bool {
+	return f.mounting[filepath.Join(f.boundary.top, dir)]
 }
 
 // CheckDir fails for a device's home and a node's folder. Only a folder that holds the name "key" can be one.
@@ -109,13 +121,13 @@ func (s *Stager) dir(name string) *sharedDir {
 	return dir.(*sharedDir)
 }
 
-// stageAlone writes below the top only whole files, and removes nothing there, as the disk may take two names for one.
+// stageAlone gives only whole files their names below the top, and removes no such name, as the disk may take two names for one.
 func (s *Stager) stageAlone(ctx context.Context, slot, name string, f *client.File, tee Tee) error {
 	t := s.target
 	if path.Dir(slot) == s.top {
 		return t.tryToStage(ctx, slot, name, f, tee)
 	}
-	temp := path.Join(s.top, rand.Text())
+	temp := temporaryBeside(slot) // which has that folder's group
 	if err := t.tryToStage(ctx, temp, name, f, tee); err != nil {
 		return err
 	}
@@ -136,6 +148,9 @@ func (f *Folder) Read(name string, use func(io.Reader) error) (fs.FileInfo, erro
 
 // CheckName fails for an entry of the saved directory dir whose name is not safe to create on this system.
 func CheckName(dir, name string) error { return checkName(dir, name) }
+
+// PartialPrefix begins the names under which entries are written.
+const PartialPrefix = partialPrefix
 
 // IsPartial reports whether a local name is one of those that get writes under.
 func IsPartial(name string) bool { return strings.HasPrefix(name, partialPrefix) }

@@ -221,13 +221,16 @@ func TestAGetDeletesNothingThatIsSavedAheadOfItsWalk(t *testing.T) {
 		out := t.TempDir()
 		writeFiles(t, out, "z/kept", "old", "z/edited", "old", "z/kind", "old")
 		saved := []string{"z/edited", "z/new", "z/kind"}
+		must(t, os.Chtimes(out, time.Time{}, time.Unix(1, 0)))
 		var once sync.Once
 		view, err := tree.client.View(t.Context())
 		must(t, err)
 		options := Options{Sync: Sync{Delete: true, Report: func(Change) { // The first is of the top, which has another time.
 			once.Do(func() {
 				for _, name := range saved {
-					must(t, os.WriteFile(filepath.Join(out, name), []byte("newer"), 0o644))
+					if err := os.WriteFile(filepath.Join(out, name), []byte("newer"), 0o644); err != nil {
+						t.Error(err)
+					}
 				}
 			})
 		}}}

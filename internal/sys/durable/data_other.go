@@ -9,3 +9,8 @@ func SyncData(f *os.File) error { return f.Sync() }
 
 // StartWriting does nothing here.
 func StartWriting(*os.File) {}
+
+// IsFlushCheaper is false, since a whole disk cannot be flushed here.
+func IsFlushCheaper(int, int64) bool { return false }
+
+func flushDisk(*os.Root, bool) bool { return false }

@@ -3,7 +3,6 @@ package durable
 
 import (
 	"cmp"
-	"errors"
 	"os"
 	"path/filepath"
 )
@@ -62,13 +61,9 @@ func SyncDir(path string) error {
 
 // SyncDirIn is SyncDir for a folder of the user's, whose disk may not offer that.
 func SyncDirIn(root *os.Root, name string) error {
-	dir, err := openDirIn(root, name)
+	dir, err := openIn(root, name)
 	if err != nil {
 		return err
 	}
-	defer dir.Close()
-	if err := dir.Sync(); !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, errNotOffered) {
-		return err
-	}
-	return nil
+	return syncAndClose(dir)
 }

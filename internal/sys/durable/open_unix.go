@@ -16,7 +16,10 @@ func create(path string) (*os.File, error) {
 
 func openDir(path string) (*os.File, error) { return os.Open(path) }
 
-func openDirIn(root *os.Root, name string) (*os.File, error) { return root.Open(name) }
+// openIn does not wait for a FIFO that has taken the name.
+func openIn(root *os.Root, name string) (*os.File, error) {
+	return root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+}
 
 // renameOpen returns a file that is open under the new name, at its end.
 func renameOpen(f *os.File, to string) (*os.File, error) { return f, Rename(f.Name(), to) }

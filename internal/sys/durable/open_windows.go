@@ -26,7 +26,7 @@ func openDir(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|windows.O_FILE_FLAG_BACKUP_SEMANTICS, 0)
 }
 
-func openDirIn(root *os.Root, name string) (*os.File, error) {
+func openIn(root *os.Root, name string) (*os.File, error) {
 	return openDir(filepath.Join(root.Name(), name))
 }
 

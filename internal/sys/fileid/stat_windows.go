@@ -17,3 +17,9 @@ func StatOf(info fs.FileInfo) Stat {
 
 // WritersOf cannot tell here. Few programs let a file be moved while they have it open.
 func WritersOf(*os.File) Writers { return MaybeWriters }
+
+// BirthOf returns 0, since the Inode here is that time already.
+func BirthOf(string) int64 { return 0 }
+
+// Heritage cannot tell here what a folder gives to a new entry.
+func Heritage(*os.File) string { return "" }

@@ -3,16 +3,16 @@ package unnamed
 import (
 	"errors"
 	"io/fs"
-	"math"
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // ownFiles has a name for each open file, by which anybody may link it. Older kernels let only root link a descriptor.
@@ -27,9 +27,6 @@ var MaxOpen = sync.OnceValue(func() int {
 	return int(min(limit.Cur/8, 4096)) // Each may keep a folder open too.
 })
 
-// localDisks are the kinds on which syncfs does all that an fsync of each file would.
-var localDisks = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC}
-
 // OpenDir fails with errors.ErrUnsupported for a folder on another kind of disk.
 func OpenDir(root *os.Root, name string) (*Dir, error) {
 	file, err := root.OpenFile(name, os.O_RDONLY|unix.O_DIRECTORY|unix.O_NONBLOCK, 0)
@@ -39,7 +36,7 @@ func OpenDir(root *os.Root, name string) (*Dir, error) {
 	var disk unix.Statfs_t
 	var stat unix.Stat_t
 	fd := int(file.Fd())
-	if unix.Fstatfs(fd, &disk) != nil || !slices.Contains(localDisks, uint32(disk.Type)) || unix.Fstat(fd, &stat) != nil {
+	if unix.Fstatfs(fd, &disk) != nil || !slices.Contains(durable.LocalDisks, uint32(disk.Type)) || unix.Fstat(fd, &stat) != nil {
 		file.Close()
 		return nil, errors.ErrUnsupported
 	}
@@ -86,20 +83,12 @@ func (f File) Link(name string) error {
 	})
 }
 
-const (
-	// syncCost is how many bytes a disk could write in the time that it takes to sync one small file.
-	syncCost = 256 << 10
-	// leastTogether is the fewest files for which a whole disk is flushed.
-	leastTogether = 16
-	maxSyncs      = 64
-)
+const maxSyncs = 64
 
 // Sync forces files that hold so many bytes to their disks, and returns an error or nil for each.
 func Sync(files []File, bytes int64) []error {
 	onOtherDisk := func(f File) bool { return f.dir.device != files[0].dir.device }
-	// Flushing a disk also writes what other programs have left for later, which can take minutes.
-	isCheaper := len(files) >= leastTogether && unwritten() <= bytes+syncCost*int64(len(files))
-	if isCheaper && !slices.ContainsFunc(files, onOtherDisk) {
+	if durable.IsFlushCheaper(len(files), bytes) && !slices.ContainsFunc(files, onOtherDisk) {
 		if failures, ok := syncTogether(files); ok {
 			return failures
 		}
@@ -125,16 +114,4 @@ func syncTogether(files []File) (failures []error, ok bool) {
 		failures[i] = call("sync", f.Name(), func() error { return unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE) })
 	}
 	return failures, true
-}
-
-// unwritten returns how many bytes the kernel has yet to write, to all disks.
-func unwritten() int64 {
-	text, _ := os.ReadFile("/proc/meminfo")
-	_, rest, _ := strings.Cut(string(text), "\nDirty:")
-	number, _, _ := strings.Cut(rest, "kB")
-	kilobytes, err := strconv.ParseInt(strings.TrimSpace(number), 10, 64)
-	if err != nil {
-		return math.MaxInt64
-	}
-	return kilobytes << 10
 }

@@ -19,7 +19,7 @@ func TestFilesShowOnlyOnceTheyAreLinked(t *testing.T) {
 		t.Skip("this disk has no files without names")
 	}
 	defer dir.Close()
-	files := make([]File, leastTogether)
+	files := make([]File, 16)
 	for i := range files {
 		if files[i], err = dir.Create("new", 0o600); err != nil {
 			t.Fatal(err)

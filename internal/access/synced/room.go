@@ -1,0 +1,154 @@
+package synced
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/synced/plan"
+	"forkguard.dev/forkguard/internal/access/transfer"
+)
+
+// Refusals remembers, from one run to the next, the files that the servers had no room for. Such a file is sent again only
+// once its quotas show room. Where they cannot show it, the pauses between its tries double. The zero value will do.
+type Refusals struct {
+	mu         sync.Mutex
+	byPath     map[string]refusal
+	hasRemoved bool // in this round
+}
+
+type refusal struct {
+	err   error
+	size  int64
+	pause time.Duration // zero after a quota's first refusal
+	until time.Time
+}
+
+const firstPause, longestPause = 15 * time.Second, 10 * time.Minute
+
+// keepOnly forgets the files that a plan does not send.
+func (all *Refusals) keepOnly(steps []plan.Step) {
+	kept := map[string]refusal{}
+	for _, s := range steps {
+		if old, has := all.byPath[s.Path]; has && s.Op == plan.Copy && s.To == plan.Saved {
+			kept[s.Path] = old
+		}
+	}
+	all.byPath, all.hasRemoved = kept, false
+}
+
+// noteSaved ends the pauses after a removal, which may have made room.
+func (all *Refusals) noteSaved(s *plan.Step) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.byPath, s.Path)
+	if s.Op == plan.Remove && !all.hasRemoved {
+		all.hasRemoved = true
+		for name, old := range all.byPath {
+			old.until = time.Time{}
+			all.byPath[name] = old
+		}
+	}
+}
+
+// isFull reports whether the servers' disks have no room. Unlike a transfer, a sync has other things to do then.
+func isFull(err error) bool {
+	isInDoubt := errors.Is(err, client.ErrMayApply) || errors.Is(err, client.ErrOutcomeUnknown)
+	return errors.Is(err, client.ErrNoSpace) && errors.As(err, new(*client.Error)) && !isInDoubt
+}
+
+func concernsOneEntry(err error) bool { return transfer.ConcernsOneEntry(err) || isFull(err) }
+
+// ifNoRoom remembers a refusal for want of room, and makes it that of one entry.
+func (r *round) ifNoRoom(s *plan.Step, err error) error {
+	waits := isFull(err)
+	if waits {
+		err = fmt.Errorf("%s: %w", r.remote(s.Path), errServersFull)
+	} else if !errors.Is(err, client.ErrOverQuota) {
+		return err
+	}
+	all := r.Refusals
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	old, isRepeated := all.byPath[s.Path]
+	now := refusal{err: err, size: s.Entry.Now[plan.Local].Mark.Size}
+	if waits || isRepeated {
+		now.pause = min(max(2*old.pause, firstPause), longestPause)
+		now.until = time.Now().Add(now.pause)
+	}
+	all.byPath[s.Path] = now
+	return err
+}
+
+var errServersFull = errors.New("not saved: no space left on the servers")
+
+// checkRoom repeats a file's refusal, unless it is worth another try.
+func (r *round) checkRoom(ctx context.Context, s *plan.Step) error {
+	r.Refusals.mu.Lock()
+	old, wasRefused := r.Refusals.byPath[s.Path]
+	r.Refusals.mu.Unlock()
+	now, saved := s.Entry.Now[plan.Local], s.Entry.Now[plan.Saved]
+	if !wasRefused {
+		return nil
+	}
+	if now.Mark.Size >= old.size && time.Now().Before(old.until) {
+		return old.err
+	}
+	need := client.Usage{Bytes: now.Mark.Size, Files: 1}
+	if saved.Kind.IsLeaf() {
+		need = client.Usage{Bytes: max(now.Mark.Size-saved.Mark.Size, 0)}
+	}
+	mayNeedLess := r.moves.from[s] != nil || saved.Kind == plan.Dir
+	if errors.Is(old.err, client.ErrOverQuota) && !mayNeedLess && !r.rooms.reserve(r.quotasAt(ctx, path.Dir(r.remote(s.Path))), need) {
+		return old.err
+	}
+	return nil
+}
+
+// rooms are what one round knows of the quotas.
+type rooms struct {
+	quotas sync.Map // of func() []client.Quota, by saved directory
+
+	mu       sync.Mutex
+	reserved map[string]client.Usage // by subject
+}
+
+// quotasAt returns none if they cannot be learned.
+func (r *round) quotasAt(ctx context.Context, dir string) []client.Quota {
+	ask, _ := r.rooms.quotas.LoadOrStore(dir, sync.OnceValue(func() []client.Quota {
+		quotas, _ := r.client.QuotasAt(ctx, dir)
+		return quotas
+	}))
+	return ask.(func() []client.Quota)()
+}
+
+// reserve reports whether some quotas have room beside what has been reserved before. A user's
+// counts only for a new file, since one that is replaced may be another's.
+func (all *rooms) reserve(quotas []client.Quota, need client.Usage) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	after := map[string]client.Usage{}
+	for _, q := range quotas {
+		if q.Used == nil || q.OfUser() && need.Files == 0 {
+			continue
+		}
+		sum := all.reserved[q.Subject]
+		sum.Bytes, sum.Files = sum.Bytes+need.Bytes, sum.Files+need.Files
+		lacksBytes := need.Bytes > 0 && q.Limit.Bytes > 0 && q.Used.Bytes+sum.Bytes > q.Limit.Bytes
+		lacksFiles := need.Files > 0 && q.Limit.Files > 0 && q.Used.Files+sum.Files > q.Limit.Files
+		if lacksBytes || lacksFiles {
+			return false
+		}
+		after[q.Subject] = sum
+	}
+	if all.reserved == nil {
+		all.reserved = map[string]client.Usage{}
+	}
+	maps.Copy(all.reserved, after)
+	return true
+}
