@@ -87,9 +87,11 @@ func (m *member) noteFlushed(names []string) {
 // saved returns the texts that a member can read on the servers.
 func (all *team) saved(m *member) map[string]bool {
 	texts := map[string]bool{}
+	view, err := m.client.View(client.SettleFirst(all.t.Context()))
+	must(all.t, err)
 	var read func(dir string)
 	read = func(dir string) {
-		_, entries, err := m.client.ReadDir(all.t.Context(), dir)
+		_, entries, err := view.ReadDir(all.t.Context(), dir)
 		if !errors.Is(err, client.ErrPermission) {
 			must(all.t, err)
 		}
@@ -98,7 +100,7 @@ func (all *team) saved(m *member) map[string]bool {
 			case e.IsDir():
 				read(name)
 			case e.Mode.IsRegular():
-				text, _, err := m.client.ReadFile(all.t.Context(), name)
+				text, _, err := view.ReadFile(all.t.Context(), name)
 				must(all.t, err)
 				texts[string(text)] = true
 			default:
