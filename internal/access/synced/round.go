@@ -234,15 +234,7 @@ func (r *round) compare(ctx context.Context, s *plan.Step) error {
 	isSame := local.Kind == plan.Symlink && haveSameContents(*local, saved)
 	if local.Kind == plan.File && saved.Kind == plan.File && local.Mark.Size == saved.Mark.Size {
 		var err error
-		*local, err = r.readFile(s.Path, func(in client.SparseReader) (err error) {
-			if isSame, err = r.saved.tree.Matches(ctx, r.saved.info(s.Entry), in); err != nil || !isSame {
-				return err
-			}
-			var more bytes.Buffer
-			_, err = io.Copy(&more, io.LimitReader(in, 1)) // Only the end says that the file has held still.
-			isSame = more.Len() == 0
-			return err
-		})
+		*local, isSame, err = r.matches(ctx, s.Path, s.Entry)
 		if err != nil {
 			return ifVanished(err)
 		}
@@ -257,6 +249,20 @@ func (r *round) compare(ctx context.Context, s *plan.Step) error {
 	}
 	r.record.agree(s.Path, s.Entry, agreed)
 	return nil
+}
+
+// matches reports whether a local file holds what a saved one does that has been listed. If so, it also describes the local one.
+func (r *run) matches(ctx context.Context, name string, saved *plan.Entry) (local plan.State, isSame bool, err error) {
+	local, err = r.readFile(name, func(in client.SparseReader) (err error) {
+		if isSame, err = r.saved.tree.Matches(ctx, r.saved.info(saved), in); err != nil || !isSame {
+			return err
+		}
+		var more bytes.Buffer
+		_, err = io.Copy(&more, io.LimitReader(in, 1)) // Only the end says that the file has held still.
+		isSame = more.Len() == 0
+		return err
+	})
+	return local, isSame, err
 }
 
 // ifVanished makes a race of the error for a local entry that has gone.

@@ -101,7 +101,7 @@ func (t *tier) suspectSaved(name string, e *plan.Entry) {
 	if saved := e.Now[plan.Saved]; !isTraced && e.Agreed[plan.Local].Kind == plan.None && saved.Kind == plan.File {
 		modTime := t.saved.info(e).ModTime
 		t.suspects.add(sign{name: e.Name, size: saved.Mark.Size, modTime: modTime.Unix()}, name)
-		if modTime.Nanosecond() != 0 && saved.Mark.Size > 0 && e.Now[plan.Local].Kind == plan.None {
+		if modTime.UnixNano() != 0 && saved.Mark.Size > 0 && e.Now[plan.Local].Kind == plan.None {
 			t.suspects.add(sign{size: saved.Mark.Size, modTime: modTime.UnixNano()}, name)
 		}
 	} else if !isTraced && saved.Kind == plan.Symlink && e.Now[plan.Local].Kind == plan.None {
@@ -187,7 +187,10 @@ func (t *tier) originOf(s *plan.Step) string {
 		{now.Kind == plan.Symlink, sign{target: now.Sum}, always},
 		{now.Kind == plan.Symlink, sign{name: s.Entry.Name, target: now.Sum}, always},
 		{now.Kind == plan.File, sign{name: s.Entry.Name, size: now.Mark.Size, modTime: timeOf(now.Mark).Unix()}, always},
-		{now.Kind == plan.File, sign{size: now.Mark.Size, modTime: now.Mark.ModTime}, always},
+		{now.Kind == plan.File && now.Mark.ModTime != 0, sign{size: now.Mark.Size, modTime: now.Mark.ModTime}, func(from string) bool {
+			_, isSame, err := t.matches(t.walk.Context(), s.Path, t.record.find(from))
+			return isSame || err != nil
+		}},
 		{now.Kind == plan.File, sign{size: now.Mark.Size}, func(from string) bool {
 			if now.Sum == [32]byte{} {
 				read, err := t.readFile(s.Path, discard)
