@@ -2,6 +2,7 @@ package synced
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -81,7 +82,6 @@ func TestDeletionsComeBackOnlyIfTheFolderGoesSoonAfter(t *testing.T) {
 		"in several runs": func(t *testing.T, alice, bob *machine) {
 			bob.remove("a")
 			bob.sync()
-			time.Sleep(time.Minute)
 			bob.remove("d")
 			bob.sync()
 			alice.sync()
@@ -99,7 +99,11 @@ func TestDeletionsComeBackOnlyIfTheFolderGoesSoonAfter(t *testing.T) {
 		"long after": func(t *testing.T, alice, bob *machine) {
 			bob.remove("a")
 			bob.sync()
-			time.Sleep(16 * time.Minute)
+			lists, err := filepath.Glob(bob.memos() + "/*.removals/*")
+			must(t, err)
+			for _, list := range lists {
+				must(t, os.Rename(list, fmt.Sprintf("%s/%020d", filepath.Dir(list), time.Now().Add(-16*time.Minute).Unix())))
+			}
 			bob.sync()
 			bob.remove(".")
 			bob.fails()
