@@ -385,3 +385,64 @@ func TestADirectoryAtTheGreatestDepthIsSynced(t *testing.T) {
 		},
 	})
 }
+func TestADirectoryIsRenamedUnderAFullQuota(t *testing.T) {
+	cases(t, []string{"old/edited", "old/removed", "old/sub/same"}, map[string]func(*testing.T, *machine, *machine){
+		"files": func(t *testing.T, alice, bob *machine) {
+			must(t, alice.client.SetQuotas(t.Context(), client.Usage{Files: 5}, alice.top))
+			bob.move("old", "new")
+			bob.write("new/edited", "new")
+			bob.remove("new/removed")
+			bob.sync()
+			bob.syncs()
+			alice.sync()
+			for _, m := range []*machine{alice, bob} {
+				m.holds("new/edited=new", "new/sub/same=old/sub/same")
+			}
+		},
+	})
+}
+
+func TestABackupThatIsRestoredBetweenRunsReplacesNothing(t *testing.T) {
+	restored := func(before, after func(m *machine, backup string)) func(*testing.T, *machine, *machine) {
+		return func(t *testing.T, alice, bob *machine) {
+			backup := t.TempDir()
+			must(t, os.CopyFS(backup, os.DirFS(bob.dir)))
+			alice.write("f", "hers")
+			alice.sync()
+			bob.sync()
+			before(bob, backup)
+			bob.sync()
+			after(bob, backup)
+			bob.sync()
+			alice.sync()
+			alice.holds("f=hers", "f.conflict=f")
+			for name := range bob.files() {
+				if name != "f" {
+					bob.move(name, "f")
+				}
+			}
+			bob.sync()
+			alice.sync()
+			alice.holds("f=f")
+		}
+	}
+	file := func(m *machine, _ string) {
+		m.write("f", "f")
+		must(m.t, os.Chtimes(m.path("f"), time.Time{}, time.Unix(1, 0)))
+	}
+	record := func(m *machine, backup string) {
+		text, err := os.ReadFile(filepath.Join(backup, recordFile))
+		must(m.t, err)
+		m.write(recordFile, string(text))
+	}
+	cases(t, []string{"f"}, map[string]func(*testing.T, *machine, *machine){
+		"the record first": restored(record, file),
+		"only the file":    restored(file, func(*machine, string) {}),
+		"an undo is an edit": func(t *testing.T, _, bob *machine) {
+			bob.write("f", "new")
+			bob.sync()
+			bob.write("f", "f")
+			bob.syncs("saved replace f")
+		},
+	})
+}

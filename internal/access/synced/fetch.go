@@ -116,6 +116,9 @@ func (r *round) isTaken(s *plan.Step) bool {
 		return false
 	}
 	isTaken := r.onDisk(func() error { _, err := r.root.Lstat(s.Path); return err }) == nil
+	if isTaken && s.Op == plan.Mkdir {
+		r.respell(s)
+	}
 	if isTaken {
 		r.fail(s, r.ifTaken(s.Path, fs.ErrExist))
 	}

@@ -115,8 +115,6 @@ func (r *round) fetchMode(s *plan.Step) bool {
 func (r *round) noteModeLeft(now, agreed plan.Pair) {
 	isLeft := func(side plan.Side) bool { return now[side].Kind == plan.File && now[side].Mode != agreed[side].Mode }
 	if isLeft(plan.Local) || isLeft(plan.Saved) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.hasMoved = true
+		r.planAgain()
 	}
 }

@@ -57,13 +57,18 @@ type moves struct {
 	originals map[[32]byte][]*plan.Step
 	// arrived has the likenesses of all that is to be saved.
 	arrived map[likeness]bool
+	// emptied are the removals of saved directories whose names are not needed.
+	emptied []*plan.Step
 }
 
 func (r *run) findMoves(steps []plan.Step) moves {
-	m := moves{map[*plan.Step]*plan.Step{}, map[[32]byte][]*plan.Step{}, map[likeness]bool{}}
+	m := moves{from: map[*plan.Step]*plan.Step{}, originals: map[[32]byte][]*plan.Step{}, arrived: map[likeness]bool{}}
 	byID := map[uint64]*plan.Step{}
 	for i := range steps {
 		s := &steps[i]
+		if s.To == plan.Saved && s.Op == plan.Remove && s.Entry.Now[plan.Saved].Kind == plan.Dir && !s.MakesWay {
+			m.emptied = append(m.emptied, s)
+		}
 		if s.To != plan.Saved || !takesAway(s) {
 			continue
 		}

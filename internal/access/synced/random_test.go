@@ -26,7 +26,7 @@ func (m *machine) syncUntilKilled(n int32) {
 	memos := m.Home + "/synced"
 	var points atomic.Int32
 	m.reached = func(point string) {
-		if point != "sweep" && points.Add(1) == n { // Sweeps run side by side, so no copy is of one moment.
+		if point != "sweep" && point != "read" && points.Add(1) == n { // Those run side by side, so no copy is of one moment.
 			kill()
 			exec.Command("cp", "-a", m.dir, left).Run() // It misses what was still being fetched.
 			exec.Command("cp", "-a", memos, memos+".killed").Run()

@@ -41,6 +41,7 @@ type record struct {
 	traces     traces               // nil until load
 	top        *plan.Entry          // nil until load
 	undecoded  *decoder             // that has top
+	past       past                 // likewise
 	swaps      map[string]*swap     // by slot, for as long as they may have files in the corner
 
 	mu      sync.Mutex
@@ -50,7 +51,7 @@ type record struct {
 	file    *os.File        // for appending, or nil
 }
 
-// recordFormat opens the first frame. Format 1 has no summary, and format 2 neither traces nor covered entries.
+// recordFormat opens the first frame. Format 1 has no summary, and format 2 no past, traces or covered entries.
 const recordFormat = 3
 
 // The kinds of notes.
@@ -144,7 +145,9 @@ func (r *record) load() {
 	}
 	r.top, r.traces = &plan.Entry{Agreed: plan.Dirs}, traces{}
 	if d := r.undecoded; d != nil {
-		d.entry(r.top)
+		if d.entry(r.top); len(d.rest) > 0 {
+			r.past = d.past()
+		}
 		for len(d.rest) > 0 {
 			name := d.text()
 			r.traces[name] = d.state()
@@ -159,9 +162,13 @@ func (r *run) replay(notes *decoder) error {
 	for len(notes.rest) > 0 {
 		switch notes.number() {
 		case noteAgreed:
-			r.record.reach(notes.text()).Agree(notes.pair())
+			name := notes.text()
+			r.record.set(name, r.record.reach(name), notes.pair())
 		case noteSending:
-			r.record.reach(notes.text()).Sent = new(notes.pair())
+			name := notes.text()
+			e := r.record.reach(name)
+			e.Sent = new(notes.pair())
+			r.record.retire(name, e, *e.Sent)
 		case noteSwapping:
 			s := notes.swap()
 			r.record.swaps[s.slot] = s
@@ -173,7 +180,7 @@ func (r *run) replay(notes *decoder) error {
 			if agreed != e.Agreed {
 				delete(r.record.traces, s.path)
 			}
-			e.Agree(agreed)
+			r.record.set(s.path, e, agreed)
 			isPlaced = isDone
 		case noteInside:
 			if name, agreed := notes.text(), notes.pair(); isPlaced {
@@ -254,6 +261,7 @@ func (r *record) swapped(s *swap, e *plan.Entry, agreed plan.Pair) {
 
 func (r *record) set(name string, e *plan.Entry, agreed plan.Pair) {
 	r.reach(name)
+	r.retire(name, e, agreed)
 	e.Agree(agreed)
 	r.isDirty = true
 }
@@ -402,6 +410,7 @@ func (r *record) save() error {
 	whole.number(r.surveyed[1])
 	whole.set(r.covered)
 	whole.entry(r.top)
+	whole.past(r.past)
 	for name, trace := range r.traces {
 		whole.text(name)
 		whole.state(&trace)

@@ -134,14 +134,11 @@ func (all *rooms) reserve(quotas []client.Quota, need client.Usage) bool {
 	defer all.mu.Unlock()
 	after := map[string]client.Usage{}
 	for _, q := range quotas {
-		if q.Used == nil || q.OfUser() && need.Files == 0 {
+		if q.OfUser() && need.Files == 0 {
 			continue
 		}
 		sum := all.reserved[q.Subject]
-		sum.Bytes, sum.Files = sum.Bytes+need.Bytes, sum.Files+need.Files
-		lacksBytes := need.Bytes > 0 && q.Limit.Bytes > 0 && q.Used.Bytes+sum.Bytes > q.Limit.Bytes
-		lacksFiles := need.Files > 0 && q.Limit.Files > 0 && q.Used.Files+sum.Files > q.Limit.Files
-		if lacksBytes || lacksFiles {
+		if sum.Bytes, sum.Files = sum.Bytes+need.Bytes, sum.Files+need.Files; !transfer.HasRoom(q, sum) {
 			return false
 		}
 		after[q.Subject] = sum

@@ -32,11 +32,12 @@ type round struct {
 	undone     map[string]bool // the directories that hold an entry which was to be removed, and was not
 	unmade     map[string]bool // the names of the exchanges that were not done
 	uncopied   map[likeness]bool
-	conflicts  []*plan.Step // whose versions are to be moved aside
+	crowded    map[*plan.Step]*plan.Step // see postponeCrowded
+	conflicts  []*plan.Step              // whose versions are to be moved aside
 }
 
 func newRound(r *run) *round {
-	return &round{run: r, postponed: map[string]error{}, undone: map[string]bool{}, unmade: map[string]bool{}, uncopied: map[likeness]bool{}}
+	return &round{run: r, postponed: map[string]error{}, undone: map[string]bool{}, crowded: map[*plan.Step]*plan.Step{}, unmade: map[string]bool{}, uncopied: map[likeness]bool{}}
 }
 
 // A raced error means that a side is no longer as the plan saw it.
@@ -77,10 +78,12 @@ func (r *round) carryOut(ctx context.Context, steps []plan.Step) error {
 		return nil
 	}
 	r.sendInOrder(ctx, early[plan.Saved], makes[plan.Saved])
-	r.fetch(ctx, early[plan.Local])
+	r.renameCrowded(ctx)
+	respelled, rest := splitRespelled(late[plan.Local], makes[plan.Local])
+	r.fetch(ctx, append(early[plan.Local], respelled...))
 	r.fetch(ctx, makes[plan.Local])
 	r.sendRemovals(ctx, late[plan.Saved])
-	r.fetch(ctx, late[plan.Local])
+	r.fetch(ctx, rest)
 	err := r.onDisk(func() error {
 		if !r.hasSaved && ctx.Err() == nil { // which spares finish a second write
 			r.noteTrees(r.record.top)
@@ -103,6 +106,12 @@ func (r *run) checkAlarm() error {
 		return alarm
 	}
 	return nil
+}
+
+func (r *round) planAgain() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hasMoved = true
 }
 
 func (r *round) needsAnother(number int) bool {

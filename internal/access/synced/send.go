@@ -127,6 +127,7 @@ func (r *round) upload(ctx context.Context, s *plan.Step) (write client.Change, 
 		}
 		return write, source, made, err
 	}
+	r.reached("read")
 	if source.Mark.ID != s.Entry.Now[plan.Local].Mark.ID && len(r.record.private) > 0 { // Nobody has looked where this one has come from.
 		return write, source, made, raced{fmt.Errorf("%s: %w", r.local(s.Path), errChanging)}
 	}
@@ -155,6 +156,7 @@ func (r *round) save(ctx context.Context, batch []edit) {
 		r.save(ctx, batch[:half])
 		r.save(ctx, batch[half:])
 	} else {
+		err = r.postponeCrowded(batch[0].Step, err)
 		r.fail(batch[0].Step, ifRefuted(r.ifNoRoom(batch[0].Step, err)))
 	}
 }

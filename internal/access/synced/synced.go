@@ -387,6 +387,12 @@ func (r *run) look(ctx context.Context, local *scanned) ([]plan.Step, error) {
 			return nil, err
 		}
 		steps := plan.Steps(top)
+		if r.traceAgreed(); r.forgetRestored(steps) {
+			if err := r.list(ctx); err != nil { // A conflict needs the saved file's entry.
+				return nil, err
+			}
+			steps = plan.Steps(top)
+		}
 		before := len(wasMissing)
 		for _, s := range steps {
 			if s.Op == plan.Remove && s.To == plan.Saved {

@@ -34,7 +34,6 @@ func isArrival(s *plan.Step) bool {
 
 // checkNoneLeavesPrivate fails if a private directory, or an entry of one, has turned up elsewhere.
 func (r *run) checkNoneLeavesPrivate(steps []plan.Step) error {
-	r.traceAgreed()
 	dirs := r.privateDirs()
 	if len(dirs) == 0 || !slices.ContainsFunc(steps, func(s plan.Step) bool { return isArrival(&s) }) {
 		return nil

@@ -191,6 +191,9 @@ func (all *team) syncUntil(m *member, act func(kill func())) {
 	m.reached = func(point string) {
 		mu.Lock()
 		defer mu.Unlock()
+		if point == "read" { // The record may be being written.
+			return
+		}
 		if left--; left == 0 {
 			all.tell(m, "is at", point)
 			act(kill)

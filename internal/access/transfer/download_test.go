@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // See journal/bugs/put-succeeds-with-half-a-download.md.
@@ -31,4 +32,23 @@ func TestPutDoesNotSucceedWithHalfADownload(t *testing.T) {
 	if _, _, err := UploadFile(t.Context(), alice, download.Name(), "/image", Options{Observer: network}); !errors.Is(err, ErrChanged) {
 		t.Error("the same file alone:", err)
 	}
+}
+
+func TestPutDoesNotSucceedWithADownloadThatHasStalled(t *testing.T) {
+	alice, src := inproc.Start(t, 1, "alice").Client("alice"), t.TempDir()
+	download := fixture.Must(os.Create(filepath.Join(src, "image")))
+	defer download.Close()
+	fixture.Must(download.WriteString("the first half"))
+	reader := fixture.Must(os.Open(download.Name()))
+	defer reader.Close()
+	if fileid.WritersOf(reader) != fileid.HasWriters {
+		t.Skip("this disk does not show writers")
+	}
+	if PutTree(t.Context(), alice, src, "/d", Options{}) == nil {
+		t.Error("put has succeeded")
+	}
+	if _, _, err := UploadFile(t.Context(), alice, download.Name(), "/image", Options{}); !errors.Is(err, ErrChanged) || !strings.Contains(err.Error(), "--growing") {
+		t.Error("the same file alone:", err)
+	}
+	must(t, PutTree(t.Context(), alice, src, "/d", Options{Growing: true}))
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/durable"
 	"forkguard.dev/forkguard/internal/sys/renames"
 	"forkguard.dev/forkguard/internal/sys/unnamed"
 )
@@ -142,8 +143,9 @@ func (s *Stager) stageAlone(ctx context.Context, slot, name string, f *client.Fi
 func (s *Stager) Close() { s.target.batcher.close() }
 
 // Read gives use one whole version of a regular file, and describes that. It starts again if the file changes meanwhile.
+// Where the system allows, any later write moves the file's time, even one through a mapping.
 func (f *Folder) Read(name string, use func(io.Reader) error) (fs.FileInfo, error) {
-	return readVersion(f.target.path(name), noFollow, false, f.target.Observer, func(r io.Reader, _ fs.FileInfo) error { return use(r) })
+	return readVersion(f.target.path(name), noFollow, false, f.target.Observer, durable.CleanPages, func(r io.Reader, _ fs.FileInfo) error { return use(r) })
 }
 
 // CheckName fails for an entry of the saved directory dir whose name is not safe to create on this system.

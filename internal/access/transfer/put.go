@@ -488,7 +488,7 @@ func (p *putter) putFile(local, name string, old *client.Info) error {
 		return p.send(local, name, old)
 	}
 	var same bool
-	info, err := readVersion(local, noFollow, p.growing, p.observer, func(r io.Reader, info fs.FileInfo) (err error) {
+	info, err := readVersion(local, noFollow, p.growing, p.observer, nil, func(r io.Reader, info fs.FileInfo) (err error) {
 		same, err = p.unchanged(local, r, info, old)
 		return err
 	})
@@ -549,7 +549,7 @@ func (p *putter) upload(local, name string) (*client.Content, fs.FileInfo, error
 		return nil, nil, err
 	}
 	var content *client.Content
-	info, err := readVersion(local, noFollow, p.growing, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
+	info, err := readToSave(local, noFollow, p.growing, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
 		if !p.DryRun {
 			content, err = Upload(p.ctx, p.client, name, local, r, p.observer)
 		} else if holdsKey(p.client, readSmall(local)) {

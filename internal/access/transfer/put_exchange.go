@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // Where a file and a directory change places, a quota may have no room for both.
-// The old entries then go in the same update that saves the new ones.
+// The old entries then go in the same update that saves the new ones, or the first of those if they are too many.
 
 // crowded holds the edits that have no room beside a displaced file, in their order.
 type crowded struct {
@@ -72,10 +73,14 @@ func (p *putter) exchange() error {
 	if countChanges(batch) > client.MaxChanges {
 		batch, inside = removingWhole(batch, p.treesOf(unstaged))
 	}
-	if countChanges(batch) > client.MaxChanges {
+	first := len(batch)
+	for count := countChanges(batch); count > client.MaxChanges; count -= len(batch[first].changes) {
+		first--
+	}
+	if rest := batch[first:]; len(rest) > len(p.crowded.edits) || len(rest) > 0 && !p.hasRoomFor(slices.Concat(batch, inside)) {
 		return &fs.PathError{Op: "put", Path: batch[len(batch)-1].name, Err: client.ErrOverQuota}
 	}
-	if err := p.apply(batch); err != nil {
+	if err := p.apply(batch[:first]); err != nil {
 		return err
 	}
 	for _, e := range inside {
@@ -83,7 +88,41 @@ func (p *putter) exchange() error {
 	}
 	p.displaced = nil
 	p.crowded = crowded{}
+	for rest := range slices.Chunk(batch[first:], maxBatch) {
+		p.save(rest)
+	}
 	return nil
+}
+
+// hasRoomFor reports whether the quotas will hold what some edits leave. It is for those that take several updates, all uploaded by now.
+func (p *putter) hasRoomFor(edits []edit) bool {
+	var need client.Usage
+	for _, d := range p.displaced {
+		need.Files, need.Bytes = need.Files-1, need.Bytes-d.back.Size
+	}
+	for _, e := range edits {
+		switch {
+		case e.report == nil:
+		case e.report.Action == Delete:
+			need.Files, need.Bytes = need.Files-1, need.Bytes-e.report.Size
+		case e.report.Action == Create:
+			need.Files, need.Bytes = need.Files+1, need.Bytes+e.report.Size
+		default:
+			need.Bytes += e.report.Size
+		}
+	}
+	quotas, err := p.client.QuotasAt(p.ctx, path.Dir(p.crowded.edits[0].name))
+	return err == nil && !slices.ContainsFunc(quotas, func(q client.Quota) bool { return !HasRoom(q, need) })
+}
+
+// HasRoom reports whether a quota allows so much more.
+func HasRoom(q client.Quota, more client.Usage) bool {
+	if q.Used == nil {
+		return true
+	}
+	lacksBytes := more.Bytes > 0 && q.Limit.Bytes > 0 && q.Used.Bytes+more.Bytes > q.Limit.Bytes
+	lacksFiles := more.Files > 0 && q.Limit.Files > 0 && q.Used.Files+more.Files > q.Limit.Files
+	return !lacksBytes && !lacksFiles
 }
 
 // treesOf returns what some directories held when the transfer looked, by their paths.

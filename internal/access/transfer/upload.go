@@ -9,11 +9,13 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/kept"
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // AttrOf returns what is kept of a local file's attributes.
@@ -65,7 +67,7 @@ func UploadFile(ctx context.Context, c *client.Client, local, name string, optio
 		return nil, nil, err
 	}
 	var content *client.Content
-	info, err := readVersion(local, 0, options.Growing, o, func(r io.Reader, _ fs.FileInfo) (err error) {
+	info, err := readToSave(local, 0, options.Growing, o, func(r io.Reader, _ fs.FileInfo) (err error) {
 		content, err = Upload(ctx, c, name, local, r, o)
 		return err
 	})
@@ -78,10 +80,48 @@ const (
 	rereadPause = 50 * time.Millisecond
 )
 
+// stallTime is how long after its last write a file that is still open may be a download that has stalled. Downloads give up sooner.
+const stallTime = 15 * time.Minute
+
+// readToSave is readVersion for a put, whose user may delete the file next. Unless takesLogs, it refuses one that its writer has not finished.
+func readToSave(local string, flag int, takesLogs bool, o Observer, use func(io.Reader, fs.FileInfo) error) (fs.FileInfo, error) {
+	if takesLogs {
+		return readVersion(local, flag, true, o, nil, use)
+	}
+	return readVersion(local, flag, false, o, checkFinished, use)
+}
+
+func checkFinished(f *os.File) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if idle := time.Since(info.ModTime()); idle < -time.Minute || idle > stallTime || isOwnOutput(info) || fileid.WritersOf(f) != fileid.HasWriters {
+		return nil
+	}
+	return &fs.PathError{Op: "read", Path: f.Name(), Err: unfinished{}}
+}
+
+// unfinished is a kind of ErrChanged.
+type unfinished struct{}
+
+func (unfinished) Error() string {
+	return "a program is still writing it, so it was not saved; if it is a log or a database, --growing saves what it holds so far"
+}
+
+func (unfinished) Unwrap() error { return ErrChanged }
+
+func isOwnOutput(info fs.FileInfo) bool {
+	return slices.ContainsFunc([]*os.File{os.Stdout, os.Stderr}, func(out *os.File) bool {
+		own, err := out.Stat()
+		return err == nil && os.SameFile(own, info)
+	})
+}
+
 // readVersion opens a regular file and gives it to use, again and again if that fails with ErrChanged.
 // The reader is one of [Steady]. A file that is longer at each opening may be a log or half a download.
-// If takesLogs, it is last read as it was at one moment.
-func readVersion(local string, flag int, takesLogs bool, o Observer, use func(io.Reader, fs.FileInfo) error) (fs.FileInfo, error) {
+// If takesLogs, it is last read as it was at one moment. prepare, unless nil, comes before each reading.
+func readVersion(local string, flag int, takesLogs bool, o Observer, prepare func(*os.File) error, use func(io.Reader, fs.FileInfo) error) (fs.FileInfo, error) {
 	var info fs.FileInfo
 	grows := true
 	for reads := 1; ; reads++ {
@@ -97,16 +137,21 @@ func readVersion(local string, flag int, takesLogs bool, o Observer, use func(io
 			o.Found(info.Size())
 			grows = grows && os.SameFile(earlier, info) && info.Size() > earlier.Size()
 		}
-		if reads == maxReads && grows && takesLogs {
+		if prepare != nil {
+			err = onDisk(o, func() error { return prepare(f) })
+		}
+		switch {
+		case err != nil:
+		case reads == maxReads && grows && takesLogs:
 			info, err = readLog(f, o, use)
-		} else {
+		default:
 			err = use(steadySince(f, info), info)
 		}
 		onDisk(o, f.Close)
 		switch {
 		case !errors.Is(err, ErrChanged):
 			return info, err
-		case reads == maxReads && grows && !takesLogs:
+		case reads == maxReads && grows && !takesLogs && !errors.Is(err, unfinished{}):
 			return info, fmt.Errorf("%w; it is still growing, and if it is a log, --growing saves what it holds so far", err)
 		case reads == maxReads:
 			return info, err

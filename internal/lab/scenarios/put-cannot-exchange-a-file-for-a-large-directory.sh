@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Under a quota with no room for both, a directory of 4,100 entries is to replace a file. See journal/bugs/a-transfer-deleted-before-it-had-copied.md.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && mkdir $T/q || exit 2
 fill() { mkdir $T/q/$1 && (cd $T/q/$1 && seq 4100 | xargs touch) && echo text >$T/q/$2; }

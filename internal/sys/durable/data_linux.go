@@ -23,3 +23,9 @@ func StartWriting(f *os.File) {
 		raw.Control(func(fd uintptr) { unix.SyncFileRange(int(fd), 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
 	}
 }
+
+// CleanPages has the disk begin on all of a file's unwritten pages. Only a clean page's next write through a mapping moves the file's time.
+func CleanPages(f *os.File) error {
+	unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE) // A later sync reports what has failed.
+	return nil
+}

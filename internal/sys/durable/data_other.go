@@ -14,3 +14,6 @@ func StartWriting(*os.File) {}
 func IsFlushCheaper(int, int64) bool { return false }
 
 func flushDisk(*os.Root, bool) bool { return false }
+
+// CleanPages does nothing here.
+func CleanPages(*os.File) error { return nil }

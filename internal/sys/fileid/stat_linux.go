@@ -22,7 +22,7 @@ func StatOf(info fs.FileInfo) Stat {
 var account = sync.OnceValue(os.Geteuid)
 
 // WritersOf is given a regular file that is open for reading. It counts mappings too. A program that opens the
-// file at this moment may be refused, so it is only for a file that has left its name.
+// file for writing at this moment waits a few microseconds, or is refused if it has asked not to wait.
 func WritersOf(f *os.File) Writers {
 	_, _, errno := syscall.Syscall(syscall.SYS_FCNTL, f.Fd(), syscall.F_SETLEASE, syscall.F_RDLCK)
 	switch errno {
