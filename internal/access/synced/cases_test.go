@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -156,6 +157,11 @@ func TestWhatHasMovedStaysUntilItIsSavedAnew(t *testing.T) {
 			bob.sync()
 			alice.sync()
 			alice.holds("closed/keep=closed/keep", "d/f=d/f", "f=", "f.1=f")
+		},
+		"into a directory that cannot be listed": func(t *testing.T, alice, bob *machine) {
+			alice.makePrivate(alice.top+"/hers", "alice")
+			bob.move("f", "hers/f")
+			bob.fails()
 		},
 		"a swap": func(t *testing.T, alice, bob *machine) {
 			bob.move("f", "g")
@@ -315,6 +321,15 @@ func TestAnyOneSignTiesAnEntryToAPrivateOne(t *testing.T) {
 			must(t, os.Rename(outside, alice.path("out")))
 			alice.syncs("saved create out")
 		},
+		"a deletion beside an edit of that name": func(t *testing.T, alice, _ *machine) {
+			alice.makePrivate(alice.top+"/keys", "alice")
+			alice.write("keys/open", "secret")
+			alice.sync()
+			alice.write("next", "edited")
+			alice.move("next", "open")
+			alice.remove("keys/open")
+			alice.syncs("saved delete keys/open", "saved replace open")
+		},
 		"a copy, and a file that only has the inode": func(t *testing.T, alice, _ *machine) {
 			alice.makePrivate(alice.top+"/keys", "alice")
 			alice.write("keys/a", "secret")
@@ -359,6 +374,22 @@ func TestAFileThatHasNoRoomIsNotSentAgain(t *testing.T) {
 			bob.reached = nil
 			must(t, alice.client.RemoveQuotas(t.Context(), alice.top))
 			bob.syncs("saved create large")
+		},
+		"many": func(t *testing.T, alice, bob *machine) {
+			must(t, alice.client.SetQuotas(t.Context(), client.Usage{Bytes: 100}, alice.top))
+			const files = 200
+			for i := range files {
+				bob.write(fmt.Sprint(i), strings.Repeat("x", 60))
+			}
+			var updates atomic.Int32
+			bob.reached = func(point string) {
+				if point == "apply" {
+					updates.Add(1)
+				}
+			}
+			if changes, err := bob.try(t.Context()); err == nil || len(changes) != 1 || updates.Load() > files+1 {
+				t.Errorf("after %d updates the changes are %q, and the error is %v", updates.Load(), changes, err)
+			}
 		},
 		"a colleague's file is renamed": func(t *testing.T, alice, bob *machine) {
 			alice.write("report", strings.Repeat("x", 200))

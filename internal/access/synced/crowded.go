@@ -54,7 +54,7 @@ func (r *round) renameCrowded(ctx context.Context) {
 		from := r.remote(old.Path)
 		batch[0].changes = []client.Change{client.Check(from).IfTree(old.Entry.Now[plan.Saved].Sum), client.RenameNoReplace(from, r.remote(mkdir.Path))}
 		if err := r.apply(ctx, batch); err != nil {
-			r.fail(mkdir, ifRefuted(err))
+			r.fail(mkdir, ifRefuted(r.ifNoRoom(mkdir, err)))
 		} else {
 			r.planAgain()
 		}

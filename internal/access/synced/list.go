@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"forkguard.dev/forkguard/client"
@@ -79,7 +80,7 @@ func (r *run) list(ctx context.Context) error {
 }
 
 // holdStill has all listings come from one moment, so that each is the one that its hash covers.
-// If the top's hash is the one of the last run, the home has them all.
+// If the top's hash is the one of the last run, the home usually has them all.
 func (r *run) holdStill(ctx context.Context) error {
 	if r.saved.tree.Top().Tree == r.record.top.Agreed[plan.Saved].Sum {
 		return nil
@@ -105,7 +106,9 @@ func (r *run) recall(ctx context.Context, dir *plan.Entry, prefix string) bool {
 	}
 	for _, e := range dir.Children {
 		now := &e.Now[plan.Saved]
-		*now = e.Agreed[plan.Saved]
+		if *now = e.Agreed[plan.Saved]; now.Kind == plan.Dir {
+			now.Mark.Flag = false
+		}
 		switch {
 		case now.Kind == plan.None:
 		case len(r.Exclude) > 0 && r.Exclude.Match(prefix+e.Name, now.Kind == plan.Dir):
@@ -146,6 +149,10 @@ func (r *run) listDir(ctx context.Context, dir *plan.Entry, prefix string, info 
 				e.Now[plan.Saved].Kind = plan.Unknown // unless it is listed
 			}
 		}
+	}
+	isLater := func(child *client.Info) bool { return child.Epoch != info.Epoch }
+	if slices.ContainsFunc(listing.Entries, isLater) || len(listing.Entries) == 0 && info.Tree != [32]byte{} {
+		dir.Now[plan.Saved].Mark.Flag = true // The home lacked the listing, so it may not be the one that the hash covers.
 	}
 	var names []string
 	var infos []*client.Info
@@ -196,7 +203,7 @@ func (r *run) listOne(ctx context.Context, e *plan.Entry, name string, info *cli
 
 // noteTrees sets or clears the Flag of each agreed directory, and reports whether it is set for this one.
 func (r *run) noteTrees(dir *plan.Entry) bool {
-	isWhole := dir.Now[plan.Saved].Kind == plan.Dir && !dir.HoldsMore[plan.Saved]
+	isWhole := dir.Now[plan.Saved].Kind == plan.Dir && !dir.HoldsMore[plan.Saved] && !dir.Now[plan.Saved].Mark.Flag
 	for _, e := range dir.Children {
 		if e.Agreed[plan.Saved].Kind == plan.Dir {
 			isWhole = r.noteTrees(e) && isWhole

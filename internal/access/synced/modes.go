@@ -39,6 +39,17 @@ func (r *run) savedMode(local fs.FileMode) *fs.FileMode {
 	return transfer.SavedMode(local)
 }
 
+// formerMode is for a disk that keeps no modes. It returns the saved one that a file has had, under this name or another, or nil.
+func (r *round) formerMode(s *plan.Step) *fs.FileMode {
+	if mode, hasMoved := r.moves.modes[s]; hasMoved {
+		return &mode
+	}
+	if old := s.Entry.Agreed[plan.Saved]; old.Kind == plan.File {
+		return &old.Mode
+	}
+	return nil
+}
+
 // acceptMode is for a local mode that no user has chosen.
 func (r *record) acceptMode(e *plan.Entry, mode fs.FileMode) {
 	r.mu.Lock()

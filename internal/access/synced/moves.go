@@ -2,6 +2,7 @@ package synced
 
 import (
 	"context"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -53,6 +54,8 @@ func taken(s *plan.Step) (all []likeness) {
 type moves struct {
 	// from has the removal of the old name, for each step whose file is known by its identity to have had another.
 	from map[*plan.Step]*plan.Step
+	// modes has the saved mode that each of those had.
+	modes map[*plan.Step]fs.FileMode
 	// originals are the removals of all that is taken away on the saved side, by the sum that each had here.
 	originals map[[32]byte][]*plan.Step
 	// arrived has the likenesses of all that is to be saved.
@@ -62,7 +65,7 @@ type moves struct {
 }
 
 func (r *run) findMoves(steps []plan.Step) moves {
-	m := moves{from: map[*plan.Step]*plan.Step{}, originals: map[[32]byte][]*plan.Step{}, arrived: map[likeness]bool{}}
+	m := moves{from: map[*plan.Step]*plan.Step{}, modes: map[*plan.Step]fs.FileMode{}, originals: map[[32]byte][]*plan.Step{}, arrived: map[likeness]bool{}}
 	byID := map[uint64]*plan.Step{}
 	for i := range steps {
 		s := &steps[i]
@@ -90,7 +93,7 @@ func (r *run) findMoves(steps []plan.Step) moves {
 		if old := byID[now.Mark.ID]; old != nil && isArrival(s) && now.Kind == plan.File {
 			mark := old.Entry.Agreed[plan.Local].Mark
 			if isMoved, _ := r.wasBornBy(s.Path, mark); isMoved || isSameSave(now.Mark, mark) {
-				m.from[s] = old
+				m.from[s], m.modes[s] = old, old.Entry.Now[plan.Saved].Mode
 			}
 		}
 		for _, like := range m.brought(s) {
@@ -249,6 +252,6 @@ func (r *round) exchange(ctx context.Context, x *exchange) {
 		batch = batch[part:]
 	}
 	if err := r.apply(ctx, batch); err != nil {
-		giveUp(x.makes[0], ifRefuted(err))
+		giveUp(x.makes[0], ifRefuted(r.ifNoRoom(x.makes[0], err)))
 	}
 }

@@ -66,16 +66,14 @@ func (r *round) makeWorkshop(dir string) (string, error) {
 		return "", err
 	}
 	slot, first := rand.Text()+parcelSuffix, path.Join(dir, workshopPrefix+rand.Text())
-	return slot, r.changeIn(dir, func() error {
-		if err := r.root.Mkdir(first, 0o700); err != nil {
-			return err
-		}
-		err := r.root.Rename(first, workDir+"/"+slot)
-		if err != nil {
-			r.root.Remove(first)
-		}
-		return err
-	})
+	if err := r.changeIn(dir, func() error { return r.root.Mkdir(first, 0o700) }); err != nil {
+		return "", err
+	}
+	err := r.changeIn(dir, func() error { return r.root.Rename(first, workDir+"/"+slot) })
+	if err != nil {
+		r.dropWorkshop(first)
+	}
+	return slot, err
 }
 
 func (r *run) heritageOf(name string) string {
@@ -89,5 +87,6 @@ func (r *run) heritageOf(name string) string {
 
 // dropWorkshop reports whether it has removed one that a killed run has left in the folder.
 func (r *run) dropWorkshop(name string) bool {
-	return strings.HasPrefix(path.Base(name), workshopPrefix) && !r.DryRun && r.root.Remove(name+"/") == nil
+	isWorkshop := strings.HasPrefix(path.Base(name), workshopPrefix)
+	return isWorkshop && !r.DryRun && r.changeIn(path.Dir(name), func() error { return r.root.Remove(name + "/") }) == nil
 }

@@ -225,6 +225,10 @@ func (r *round) resolve(ctx context.Context, s *plan.Step) {
 	switch {
 	case s.Op == plan.Note:
 		r.record.agree(s.Path, s.Entry, s.Agreed)
+	case s.Op == plan.Wait:
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.noteUndone(s, true)
 	case !r.mayTry(s):
 	case s.Op == plan.Compare:
 		r.walk.File(0, func() error { r.fail(s, r.compare(ctx, s)); return nil })
@@ -327,7 +331,7 @@ func (r *round) moveAside(ctx context.Context, s *plan.Step) (err error) {
 			_, err := r.client.Apply(ctx, client.Check(from).IfVersion(s.Entry.Now[plan.Saved].Mark.ID), client.RenameNoReplace(from, r.remote(kept)))
 			return err
 		})
-		err = ifRefuted(err)
+		err = ifRefuted(r.ifNoRoom(s, err))
 	}
 	if err != nil {
 		return err

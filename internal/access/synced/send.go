@@ -134,6 +134,8 @@ func (r *round) upload(ctx context.Context, s *plan.Step) (write client.Change, 
 	mode := r.savedMode(source.Mode)
 	if s.KeepsMode {
 		mode = new(s.Entry.Now[plan.Saved].Mode)
+	} else if mode == nil {
+		mode = r.formerMode(s)
 	}
 	info := client.Info{Mode: source.Mode}.WithContent(content)
 	if mode != nil {
@@ -144,7 +146,10 @@ func (r *round) upload(ctx context.Context, s *plan.Step) (write client.Change, 
 
 // save applies a batch. An update is refused as a whole, so it halves one until it has found the entries at fault.
 func (r *round) save(ctx context.Context, batch []edit) {
-	batch = slices.DeleteFunc(slices.Clone(batch), func(e edit) bool { return !r.mayTry(e.Step) })
+	batch = slices.DeleteFunc(slices.Clone(batch), func(e edit) bool {
+		r.fail(e.Step, r.checkNotTooLarge(e.Step))
+		return !r.mayTry(e.Step)
+	})
 	if len(batch) == 0 {
 		return
 	}
@@ -153,6 +158,8 @@ func (r *round) save(ctx context.Context, batch []edit) {
 		err = r.applyAsMoves(ctx, batch, err)
 	}
 	if half := len(batch) / 2; err != nil && concernsOneEntry(err) && half > 0 {
+		batch = r.withoutHopeless(ctx, batch, err)
+		half = len(batch) / 2
 		r.save(ctx, batch[:half])
 		r.save(ctx, batch[half:])
 	} else {

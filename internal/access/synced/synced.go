@@ -267,7 +267,7 @@ func (r *run) makeCorner(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.root.Mkdir(Corner, 0o700); !errors.Is(err, fs.ErrExist) {
+	if err := r.changeIn(".", func() error { return r.root.Mkdir(Corner, 0o700) }); !errors.Is(err, fs.ErrExist) {
 		return r.explain(Corner, err)
 	}
 	return nil

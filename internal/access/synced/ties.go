@@ -26,9 +26,9 @@ type suspects map[sign][]string
 
 func (all suspects) add(s sign, name string) { all[s] = append(all[s], name) }
 
-// isArrival reports whether a step is for a local entry that the saved side is to get, now or in the next round.
+// isArrival reports whether a step is for a local entry that the saved side is to get, now or later.
 func isArrival(s *plan.Step) bool {
-	isMade := (s.Op == plan.Copy || s.Op == plan.Mkdir) && s.To == plan.Saved
+	isMade := (s.Op == plan.Copy || s.Op == plan.Mkdir || s.Op == plan.Blocked || s.Op == plan.Wait) && s.To == plan.Saved
 	return isMade || s.Op == plan.Compare || s.Op == plan.MoveAside
 }
 
@@ -47,18 +47,19 @@ func (r *run) checkNoneLeavesPrivate(steps []plan.Step) error {
 			t.suspectSaved(name, e)
 		}
 	}
-	return r.onDisk(func() error {
-		for i := range steps {
-			if s := &steps[i]; isArrival(s) {
-				if from := t.originOf(s); from != "" {
-					return fmt.Errorf("%s seems to have come from %s, and %s is private, so nothing was changed: "+
-						"move it back or out of the folder, and sync; after that, a copy may be put there for others to read",
-						r.local(s.Path), r.local(from), r.leftPrivate(from, s.Path))
-				}
-			}
+	for i := range steps {
+		s := &steps[i]
+		if !isArrival(s) {
+			continue
 		}
-		return nil
-	})
+		if from := t.originOf(s); from != "" {
+			return fmt.Errorf("%s seems to have come from %s, and %s is private, so nothing was changed: "+
+				"move it back or out of the folder, and sync; after that, a copy may be put there for others to read",
+				r.local(s.Path), r.local(from), r.leftPrivate(from, s.Path))
+		}
+		r.Observer.Advanced(0)
+	}
+	return nil
 }
 
 // A fate is what has become of a private entry.
@@ -182,7 +183,7 @@ func (t *tier) originOf(s *plan.Step) string {
 		ties    func(from string) bool
 	}{
 		{!isOldEntry, sign{id: now.Mark.ID}, func(from string) bool { return t.isSameEntry(from, s.Path, now) }},
-		{!isOldEntry, sign{name: s.Entry.Name}, always},
+		{agreed.Kind == plan.None && s.Entry.Now[plan.Saved].Kind == plan.None, sign{name: s.Entry.Name}, always},
 		{now.Kind == plan.Symlink, sign{target: now.Sum}, always},
 		{now.Kind == plan.Symlink, sign{name: s.Entry.Name, target: now.Sum}, always},
 		{now.Kind == plan.File, sign{name: s.Entry.Name, size: now.Mark.Size, modTime: timeOf(now.Mark).Unix()}, always},
@@ -202,12 +203,26 @@ func (t *tier) originOf(s *plan.Step) string {
 	}
 	for _, test := range tests {
 		for _, from := range t.suspects[test.sign] {
-			if test.applies && t.leftPrivate(from, s.Path) != "" && test.ties(from) {
-				return from
+			if !test.applies || t.leftPrivate(from, s.Path) == "" || !test.ties(from) {
+				continue
 			}
+			if t.isSaved(s) {
+				return ""
+			}
+			return from
 		}
 	}
 	return ""
+}
+
+// isSaved reports whether the readers of a path have its local entry already, though no agreement says so.
+func (t *tier) isSaved(s *plan.Step) bool {
+	now := s.Entry.Now
+	if s.Op != plan.Compare || now[plan.Local].Kind != plan.File || now[plan.Saved].Kind != plan.File {
+		return s.Op == plan.Compare && now[plan.Local].Kind == plan.Symlink && haveSameContents(now[plan.Local], now[plan.Saved])
+	}
+	_, isSame, err := t.matches(t.walk.Context(), s.Path, s.Entry)
+	return isSame && err == nil
 }
 
 // isSameEntry is asked of an entry that has the inode of a private one.

@@ -3,6 +3,7 @@ package synced
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/sys/fileid"
+	"forkguard.dev/forkguard/internal/task"
 )
 
 // traces describe the local entries of the private directories, by path, as they were when it was last known that none had left.
@@ -129,7 +131,10 @@ func (s *surveyor) visit(name string, info fs.FileInfo, below *scanned) {
 // renewTraces comes once no private entry is found to have left. It reports whether any has come, gone or been replaced.
 func (r *run) renewTraces(local *scanned) bool {
 	for _, dir := range r.retired {
-		delete(r.record.private, dir)
+		isInside := func(s *swap) bool { return task.IsWithin(r.remote(s.path), dir) }
+		if !slices.ContainsFunc(slices.Collect(maps.Values(r.record.swaps)), isInside) { // The corner may yet get an edit of one of its files.
+			delete(r.record.private, dir)
+		}
 	}
 	r.retired = nil
 	found := traces{}

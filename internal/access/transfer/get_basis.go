@@ -88,5 +88,5 @@ func (g *getter) checkInStock(local string, now fs.FileInfo) error {
 
 // isSameSave ignores the time of change, which the removal of another name moves.
 func isSameSave(a, b fs.FileInfo) bool {
-	return os.SameFile(a, b) && (a.IsDir() || a.Size() == b.Size() && a.ModTime().Equal(b.ModTime()))
+	return a.IsDir() && b.IsDir() || os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
 }

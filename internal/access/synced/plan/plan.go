@@ -18,6 +18,8 @@ const (
 	MoveAside
 	// Blocked cannot be done: the side has a directory, with entries that must stay, where the other now has a file.
 	Blocked
+	// Wait changes nothing. The local file or symlink is new or changed, and the saved side could not be looked at there.
+	Wait
 )
 
 // A Step is one thing to do about one entry.
@@ -92,7 +94,9 @@ func (p *planner) entry(e *Entry, prefix string) effect {
 	case local == Excluded || saved == Excluded:
 		// Forgetting lets the user delete the local copy, and have it back once it is no longer excluded.
 		p.note(e, prefix, Pair{})
-	case local == Unknown || saved == Unknown:
+	case local == Unknown:
+	case saved == Unknown:
+		p.wait(e, prefix)
 	case local == None && saved == None:
 		p.note(e, prefix, Pair{})
 	case local == Dir && saved == Dir:
@@ -112,6 +116,15 @@ func (p *planner) entry(e *Entry, prefix string) effect {
 		p.twoLeaves(e, prefix)
 	}
 	return untouched
+}
+
+func (p *planner) wait(e *Entry, prefix string) {
+	if e.Now[Local].Kind.IsLeaf() && e.hasChanged(Local) {
+		p.add(Wait, Saved, e, prefix)
+	}
+	for _, child := range e.Children {
+		p.wait(child, prefix+e.Name+"/")
+	}
 }
 
 // copied is the effect of making on the other side what one has.
