@@ -348,7 +348,17 @@ const (
 
 // AddToGroup puts users in a group, which it makes if need be. For administrators.
 func (c *Client) AddToGroup(ctx context.Context, group string, users ...string) error {
+	return c.AddToGroupIf(ctx, nil, group, users...)
+}
+
+// AddToGroupIf is [Client.AddToGroup], unless check refuses the very policy that would be changed. A nil check refuses none.
+func (c *Client) AddToGroupIf(ctx context.Context, check func(*Policy) error, group string, users ...string) error {
 	return c.editAsAdmin(ctx, "add to group", group, func(d *draft) error {
+		if check != nil {
+			if err := check(publicPolicy(d.before)); err != nil {
+				return err
+			}
+		}
 		if err := checkLabel("group", group); err != nil {
 			return err
 		}
@@ -375,7 +385,7 @@ func (c *Client) AddToGroup(ctx context.Context, group string, users ...string) 
 // through it gets a new key, and new tags for its new names. For administrators.
 func (c *Client) RemoveFromGroup(ctx context.Context, group string, users ...string) error {
 	const op = "remove from group"
-	var zones []format.RuleID
+	var zones []format.Path
 	err := c.editAsAdmin(ctx, op, group, func(d *draft) error {
 		id, err := d.group(group)
 		if err != nil {
@@ -391,7 +401,7 @@ func (c *Client) RemoveFromGroup(ctx context.Context, group string, users ...str
 		zones = nil
 		for _, r := range d.Rules {
 			if r.Readers != nil && slices.Contains(r.Readers.Groups, id) {
-				zones = append(zones, r.ID)
+				zones = append(zones, r.Path)
 			}
 		}
 		return nil

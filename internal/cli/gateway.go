@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/gateway"
+	"forkguard.dev/forkguard/internal/access/transfer"
 )
 
 func init() { register(groupFiles, newGateway) }
@@ -39,8 +40,10 @@ its secret. Nothing can be changed without --write.`,
 				return err
 			}
 			defer release()
+			locks := gateway.NewLocks(a.move.brought, a.move.guest.Luggage)
+			a.move.luggage = locks
 			return a.stayAndMove(cmd, func(ctx context.Context, c *client.Client) error {
-				return a.serveGateway(ctx, c, top, &port, options)
+				return a.serveGateway(ctx, c, top, &port, locks, options)
 			})
 		},
 	}
@@ -50,8 +53,8 @@ its secret. Nothing can be changed without --write.`,
 	return cmd
 }
 
-func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, port *guardedPort, options gateway.Options) error {
-	if !a.move.hasHappened {
+func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, port *guardedPort, locks *gateway.Locks, options gateway.Options) error {
+	if a.move.bookmark == "" {
 		starting, cancel := context.WithTimeout(ctx, a.timeout)
 		defer cancel()
 		info, err := c.Stat(starting, top)
@@ -68,6 +71,11 @@ func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, po
 	}
 	var saying sync.Mutex
 	options.Patience = a.timeout
+	options.Watch = func(request context.Context) (context.Context, transfer.Observer) {
+		ctx, dog := newWatchdog(request, a.timeout)
+		dog.follow(c.LastProgress, nil)
+		return ctx, dogFeeder{dog}
+	}
 	options.Warn = func(err error) {
 		saying.Lock()
 		defer saying.Unlock()
@@ -79,9 +87,8 @@ func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, po
 		}
 		return a.checkNoLoss(ctx, c)
 	}
-	g := gateway.New(c, top, options)
+	g := gateway.New(c, top, locks, options)
 	err = server.Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		defer a.move.holdOff()()
 		g.Serve(w, r, server.Prefix(r))
 	}))
 	if alarm := c.Status().Alarm; alarm != nil {
@@ -89,3 +96,11 @@ func (a *app) serveGateway(ctx context.Context, c *client.Client, top string, po
 	}
 	return err
 }
+
+// A dogFeeder tells a watchdog of a transfer's progress, and shows none.
+type dogFeeder struct{ dog *watchdog }
+
+func (f dogFeeder) Found(int64)    {}
+func (f dogFeeder) Skipped(error)  {}
+func (f dogFeeder) Advanced(int64) { f.dog.feed() }
+func (f dogFeeder) Local(n int)    { f.dog.hold(n) }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,7 +19,8 @@ import (
 )
 
 // A mount must hold its home itself. So a command that stays gives the home up when a mount
-// claims it, and goes on as the mount's guest. See journal/bugs/a-watch-keeps-its-home-from-being-mounted.md.
+// claims it, and goes on as the mount's guest. It moves in the same way whenever its host ends.
+// See journal/bugs/a-watch-keeps-its-home-from-being-mounted.md.
 
 // A move is what a command needs to go on in another process.
 type move struct {
@@ -40,7 +40,7 @@ type move struct {
 	// These are a host's.
 	notesPort  atomic.Int32 // on which it swaps notes, or 0
 	isClaimed  atomic.Bool  // it is leaving the home to a mount
-	immovables atomic.Int32 // its guests and requests that would end if it did, or keep it waiting
+	immovables atomic.Int32 // its guests that would end if it did, or keep it waiting
 }
 
 // isUnderWay reports whether the command has stopped only to go on in another process.
@@ -57,13 +57,6 @@ func (m *move) pack() []byte {
 		return nil
 	}
 	return m.luggage.Bytes()
-}
-
-// holdOff keeps the home from being given to a mount until done is called.
-func (m *move) holdOff() (done func()) {
-	host := cmp.Or(m.host, m)
-	host.immovables.Add(1)
-	return func() { host.immovables.Add(-1) }
 }
 
 // mark prints some output, and records where the command is to go on after it.
@@ -91,7 +84,7 @@ func (a *app) stayWithClient(cmd *cobra.Command, do job) error {
 func (a *app) stayOnce(ctx context.Context, do job) (movesOn bool, err error) {
 	a.stays = true
 	if a.hosted != nil {
-		return false, a.monitored(ctx, a.hosted, a.afterDeferred(a.confirming(do)))
+		return false, a.unlessSentOn(a.monitored(ctx, a.hosted, a.afterDeferred(a.confirming(do))))
 	}
 	c, visit, err := a.await(ctx, client.Options{NoLeases: a.brief}, true) // a job that is killed must not leave a lease in the way
 	if err != nil {
@@ -102,10 +95,18 @@ func (a *app) stayOnce(ctx context.Context, do job) (movesOn bool, err error) {
 	}
 	err = a.relay(ctx, visit)
 	a.move.bookmark, movesOn = visit.Bookmark()
-	if a.move.hasHappened && errors.Is(err, cmdproxy.ErrHostGone) {
+	if a.move.isPossible && errors.Is(err, cmdproxy.ErrHostGone) {
 		return true, nil
 	}
 	return movesOn, err
+}
+
+// unlessSentOn drops the error of a run that its host's end has cut short. If it has another cause, the next run meets that.
+func (a *app) unlessSentOn(err error) error {
+	if a.move.isSentOn() {
+		return nil
+	}
+	return err
 }
 
 // stayAndMove is stayWithClient for a job that keeps a.move.bookmark, and returns nil when its context ends.
@@ -159,7 +160,7 @@ func (a *app) untilClaimed(do job) job {
 // yieldToMount answers a mount's claim, unless some command would not outlive that.
 func (a *app) yieldToMount(c *client.Client, claim cmdproxy.Request) {
 	allGoOn := a.giveWay != nil && a.move.immovables.Load() == 0 && c.Status().Alarm == nil
-	if allGoOn && claim.Files == cmdproxy.FilesID() {
+	if allGoOn && claim.Files == cmdproxy.FilesID() && claim.Group == os.Getegid() && a.servers.Lull() {
 		a.giveWay()
 	}
 }

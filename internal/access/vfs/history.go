@@ -53,7 +53,7 @@ func (h history) findFencedWrite(ctx context.Context, d *draft, newest *client.I
 		}
 		wasShown := v.Epoch != laterEpoch // One that its own epoch replaced never was.
 		laterEpoch = v.Epoch
-		reachedCut = v.Epoch <= d.cut.of.Epoch || wasShown && v.Info.Tree == d.cut.of.Tree
+		reachedCut = v.Epoch <= max(d.cut.of.Epoch, d.cut.unfencedTo) || wasShown && v.Info.Tree == d.cut.of.Tree
 		tookItsName := d.cut.of.ID != newest.ID && (v.Action == "rename" || v.Action == "link")
 		isKnownToHolder := d.locked && v.Epoch <= d.cut.writesFollow // The lock has shown it before any write.
 		isFenced = !reachedCut && (v.Locked && v.Action == "write" || tookItsName && !isKnownToHolder)
@@ -65,6 +65,9 @@ func (h history) findFencedWrite(ctx context.Context, d *draft, newest *client.I
 	// A path's history ends at a rename. What was written before that may have been under a lock.
 	wasRenamed := !reachedCut && d.cut.of.ID == newest.ID
 	d.cut.fencedSince = isFenced || wasRenamed
+	if !d.cut.fencedSince && !d.locked { // What a holder is known to have seen can change.
+		d.cut.unfencedTo = newest.Epoch
+	}
 	return nil
 }
 
@@ -72,17 +75,31 @@ func (h history) findFencedWrite(ctx context.Context, d *draft, newest *client.I
 func (h history) wasOnlyAppendedTo(ctx context.Context, old *client.Info, newer *client.File) (bool, error) {
 	then, now := meta.SaveCountsOf(old), meta.SaveCountsOf(new(newer.Info()))
 	growth := newer.Info().Size - old.Size
-	if now.Edits != then.Edits || growth <= 0 || now.Appends-then.Appends != uint32(growth) {
+	if now.Edits != then.Edits || growth <= 0 || now.Appends-then.Appends != uint64(growth) {
+		return false, nil
+	}
+	return newer.HasPrefix(ctx, h.client.OpenInfo(*old))
+}
+
+// isStoredAnew reports whether newer is old under another key or in other blocks, as after a purge or the replay of a deferred save.
+func (h history) isStoredAnew(ctx context.Context, old *client.Info, newer *client.File) (bool, error) {
+	now := newer.Info()
+	if now.Size != old.Size || !now.ModTime.Equal(old.ModTime) || !meta.IsSameEntry(&now, old) {
 		return false, nil
 	}
 	return newer.HasPrefix(ctx, h.client.OpenInfo(*old))
 }
 
 // extends reports whether newer is old with more at its end.
-func (h history) extends(ctx context.Context, newer *client.File, old client.Info) bool {
+func (h history) extends(ctx context.Context, newer *client.File, old client.Info) (bool, error) {
 	if newer.Info().Size <= old.Size {
-		return false
+		return false, nil
 	}
-	appended, _ := newer.HasPrefix(ctx, h.client.OpenInfo(old))
-	return appended
+	return newer.HasPrefix(ctx, h.client.OpenInfo(old))
+}
+
+// provesGrowth is extends for a caller that otherwise leaves an open file as it is, which is always safe.
+func (h history) provesGrowth(ctx context.Context, newer *client.File, old client.Info) bool {
+	grown, err := h.extends(ctx, newer, old)
+	return grown && err == nil
 }
