@@ -24,48 +24,74 @@ func (c *Client) ApplyInParts(ctx context.Context, changes ...Change) error {
 		under = append(under, unfenced[i].fences...)
 		unfenced[i].fences = nil
 	}
-	return c.applyInParts(ctx, under, unfenced)
+	return c.applyInParts(ctx, parts{under: under}, unfenced)
 }
 
-func (c *Client) applyInParts(ctx context.Context, under []Fence, changes []Change) error {
+// parts says what each part of a large change rests on.
+type parts struct {
+	under []Fence
+	// within are the conditions that keep a removal in the directories that it has begun to empty, whatever gets their names.
+	within []Change
+}
+
+func (p parts) apply(ctx context.Context, c *Client, changes ...Change) error {
+	changes = slices.Concat(p.within, changes)
+	if len(changes) > 0 {
+		changes[0].fences = p.under
+	}
+	_, err := c.Apply(ctx, changes...)
+	return err
+}
+
+func (c *Client) applyInParts(ctx context.Context, p parts, changes []Change) error {
 	for len(changes) > MaxChanges {
-		if err := c.applyInParts(ctx, under, changes[:MaxChanges]); err != nil {
+		if err := c.applyInParts(ctx, p, changes[:MaxChanges]); err != nil {
 			return err
 		}
 		changes = changes[MaxChanges:]
 	}
-	if len(changes) > 0 {
-		changes[0].fences = under
-	}
-	_, err := c.Apply(ctx, changes...)
-	if !errors.Is(err, ErrTooLarge) {
+	err := p.apply(ctx, c, changes...)
+	isAnyGone := len(p.within) > 0 && errors.Is(err, ErrNotExist) // A colleague has been first.
+	if !errors.Is(err, ErrTooLarge) && !isAnyGone {
 		return err
 	}
 	if half := len(changes) / 2; half > 0 {
-		if err := c.applyInParts(ctx, under, changes[:half]); err != nil {
+		if err := c.applyInParts(ctx, p, changes[:half]); err != nil {
 			return err
 		}
-		return c.applyInParts(ctx, under, changes[half:])
+		return c.applyInParts(ctx, p, changes[half:])
 	}
 	only := changes[0]
+	if isAnyGone {
+		return p.apply(ctx, c)
+	}
 	if only.plain.Action != format.RemoveTree || only.plain.If != format.Always {
 		return err
 	}
-	switch failure := c.removeEntries(ctx, under, only.path); {
+	p, failure := c.removeEntries(ctx, p, only.path)
+	switch {
 	case errors.Is(failure, ErrNotDir):
 		return err // The other names of this one file are too far away.
 	case failure != nil:
 		return failure
 	}
-	_, err = c.Apply(ctx, only)
-	return err
+	return p.apply(ctx, c, only)
 }
 
-func (c *Client) removeEntries(ctx context.Context, under []Fence, dir string) error {
-	var names []string
-	for info, err := range (&View{client: c, standIns: true}).List(ctx, dir) {
+// removeEntries returns p with the condition that dir is the directory which it has emptied.
+func (c *Client) removeEntries(ctx context.Context, p parts, dir string) (parts, error) {
+	view := &View{client: c, standIns: true}
+	if dir != "/" {
+		info, err := view.Stat(ctx, dir)
 		if err != nil {
-			return err
+			return p, err
+		}
+		p.within = append(slices.Clip(p.within), Check(dir).IfID(info.ID))
+	}
+	var names []string
+	for info, err := range view.List(ctx, dir) {
+		if err != nil {
+			return p, err
 		}
 		names = append(names, info.Name)
 	}
@@ -74,9 +100,9 @@ func (c *Client) removeEntries(ctx context.Context, under []Fence, dir string) e
 		for _, name := range batch {
 			removals = append(removals, RemoveAll(path.Join(dir, name)))
 		}
-		if err := c.applyInParts(ctx, under, removals); err != nil {
-			return err
+		if err := c.applyInParts(ctx, p, removals); err != nil {
+			return p, err
 		}
 	}
-	return nil
+	return p, nil
 }

@@ -65,3 +65,33 @@ func testEveryPartIsUnderTheLockOfAnyChange(t *testing.T) {
 	alice.is(alice.ApplyInParts(unlockingBefore(alice, lock, 2), changes...), client.ErrLockLost)
 	alice.lists("/", "lock")
 }
+
+func TestARemovalInPartsStaysInItsDirectory(t *testing.T) {
+	skip.Slow(t)
+	faketime.Test(t, testARemovalInPartsStaysInItsDirectory)
+}
+
+func testARemovalInPartsStaysInItsDirectory(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	changes := []client.Change{client.Mkdir("/store", none), client.Mkdir("/project", none), client.Mkdir("/next", none)}
+	for i := range 5000 {
+		stored := fmt.Sprint("/store/", i)
+		changes = append(changes, client.Write(stored, nil, none), client.Link(stored, fmt.Sprint("/project/", i)))
+	}
+	alice.ok(alice.ApplyInParts(alice.ctx, append(changes, client.Write("/next/0", nil, none))...))
+	removeBeside := func(dir string, colleagues ...client.Change) error {
+		var updates int
+		ctx := client.WithFences(alice.ctx, func(context.Context) ([]client.Fence, func(), error) {
+			if updates++; updates == 2 {
+				bob.apply(colleagues...)
+			}
+			return nil, func() {}, nil
+		})
+		return alice.ApplyInParts(ctx, client.RemoveAll(dir))
+	}
+
+	alice.is(removeBeside("/project", client.Rename("/project", "/old"), client.Rename("/next", "/project")), client.ErrConflict)
+	alice.lists("/project", "0")
+	alice.ok(removeBeside("/old", client.Unlink("/old/7")))
+	alice.lists("/", "project", "store")
+}

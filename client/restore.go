@@ -38,5 +38,6 @@ func (t taskClient) Stored(ctx context.Context, ref content.Ref) (bool, error) {
 }
 
 func (t taskClient) RemoveEntries(ctx context.Context, dir string) error {
-	return t.c.removeEntries(ctx, nil, dir)
+	_, err := t.c.removeEntries(ctx, parts{}, dir)
+	return err
 }
