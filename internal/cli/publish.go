@@ -91,7 +91,7 @@ Without -s, give the file TARGET the further name PATH.`,
 				name = remote(name + "/" + path.Base(target))
 			}
 			if !symbolic && force {
-				return usagef("-f replaces only a symlink, and needs -s")
+				return usagef("-f needs -s")
 			} else if !symbolic {
 				return a.apply(cmd, client.Link(remote(target), name))
 			}
@@ -102,7 +102,7 @@ Without -s, give the file TARGET the further name PATH.`,
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
 				_, err := c.Apply(ctx, change)
 				if errors.Is(err, client.ErrExist) && !force {
-					return advisedError{err, []string{"-f replaces a symlink."}}
+					return advisedError{err, []string{"-f replaces a symlink or a file."}}
 				}
 				if relative, _ := filepath.Rel(path.Dir(name), target); err == nil && path.IsAbs(target) {
 					a.say("forkguard: a target that starts with a slash is on each reader's own machine, and no command follows it. For this file system, write %s",
@@ -113,7 +113,7 @@ Without -s, give the file TARGET the further name PATH.`,
 		},
 	}
 	cmd.Flags().BoolVarP(&symbolic, "symbolic", "s", false, "make a symlink")
-	cmd.Flags().BoolVarP(&force, "force", "f", false, "replace a symlink")
+	cmd.Flags().BoolVarP(&force, "force", "f", false, "replace a symlink or a file")
 	cmd.Flags().BoolP("no-dereference", "n", false, "as always: PATH itself is replaced, even if it leads to a directory")
 	return cmd
 }
