@@ -14,6 +14,6 @@ Date: 2027-01-09. Status: fixed.
 | Save the start, and exit with 1, as GNU tar does | An archive is new, but `put` would replace a whole earlier version with half of the next. |
 | Leave it as it was, for the sake of nightly copies of trees with busy logs | That kept the bug open for a release. Those jobs now fail loudly, and the error names the flag. |
 
-Even so, 0 does not mean "whole": a download that stalls for the length of one reading is saved with no word. What is saved is always what the file held at one moment, as promised.
+Even so, 0 does not mean "whole": a download that stalls for the length of one reading is saved with no word. [That was narrowed later](put-succeeded-with-a-stalled-download.md). What is saved is always what the file held at one moment, as promised.
 
 **Test.** `TestPutDoesNotSucceedWithHalfADownload`.

@@ -37,7 +37,7 @@ func SyncAllIn(root *os.Root, names []string) error {
 	return err
 }
 
-// ifDisksFault returns an error that says nothing of the name which was opened.
+// ifDisksFault returns an error that is the disk's or the system's, and says nothing of the one file.
 func ifDisksFault(err error) error {
 	for _, fault := range []error{syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
 		if errors.Is(err, fault) {

@@ -2,6 +2,7 @@ package durable
 
 import (
 	"os"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +27,9 @@ func StartWriting(f *os.File) {
 
 // CleanPages has the disk begin on all of a file's unwritten pages. Only a clean page's next write through a mapping moves the file's time.
 func CleanPages(f *os.File) error {
-	unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE) // A later sync reports what has failed.
-	return nil
+	var disk unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &disk) == nil && slices.Contains(LocalDisks, uint32(disk.Type)) {
+		return ifDisksFault(unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE))
+	}
+	return ifDisksFault(SyncData(f)) // An overlay passes only this on.
 }
