@@ -2,6 +2,7 @@ package synced
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"path"
 	"slices"
@@ -56,12 +57,14 @@ type moves struct {
 	from map[*plan.Step]*plan.Step
 	// modes has the saved mode that each of those had.
 	modes map[*plan.Step]fs.FileMode
-	// originals are the removals of all that is taken away on the saved side, by the sum that each had here.
+	// originals are the removals of saved files and symlinks, by the sum that each had here.
 	originals map[[32]byte][]*plan.Step
 	// arrived has the likenesses of all that is to be saved.
 	arrived map[likeness]bool
 	// emptied are the removals of saved directories whose names are not needed.
 	emptied []*plan.Step
+	// isAnyTaken is false if nothing can have moved.
+	isAnyTaken bool
 }
 
 func (r *run) findMoves(steps []plan.Step) moves {
@@ -81,13 +84,15 @@ func (r *run) findMoves(steps []plan.Step) moves {
 				continue
 			}
 			s = &plan.Step{Op: plan.Remove, To: plan.Saved, Path: s.Path, Entry: s.Entry}
+		} else {
+			m.originals[old.Sum] = append(m.originals[old.Sum], s)
 		}
-		m.originals[old.Sum] = append(m.originals[old.Sum], s)
+		m.isAnyTaken = true
 		if old.Kind == plan.File {
 			byID[old.Mark.ID] = s
 		}
 	}
-	for i := 0; i < len(steps) && len(m.originals) > 0; i++ {
+	for i := 0; i < len(steps) && m.isAnyTaken; i++ {
 		s := &steps[i]
 		now := s.Entry.Now[plan.Local]
 		if old := byID[now.Mark.ID]; old != nil && isArrival(s) && now.Kind == plan.File {
@@ -170,7 +175,7 @@ func (r *round) sendInOrder(ctx context.Context, early, makes []*plan.Step) {
 
 func (r *round) countBrought(steps []*plan.Step) map[likeness]int {
 	counts := map[likeness]int{}
-	for i := 0; i < len(steps) && len(r.moves.originals) > 0; i++ {
+	for i := 0; i < len(steps) && r.moves.isAnyTaken; i++ {
 		for _, like := range r.moves.brought(steps[i]) {
 			counts[like]++
 		}
@@ -245,13 +250,19 @@ func (r *round) exchange(ctx context.Context, x *exchange) {
 		}
 		batch = append(batch, e)
 	}
-	const most = client.MaxChanges - 1 // beside the condition on the top
-	for len(batch) > most {
-		part := min(len(batch)-most, maxSent)
+	err := client.ErrTooLarge
+	for {
+		if len(batch) < client.MaxChanges { // beside the condition on the top
+			err = r.apply(ctx, batch)
+		}
+		part := min(len(batch)-len(x.makes), maxSent)
+		if part == 0 || !errors.Is(err, client.ErrTooLarge) {
+			break
+		}
 		r.save(ctx, batch[:part])
 		batch = batch[part:]
 	}
-	if err := r.apply(ctx, batch); err != nil {
+	if err != nil {
 		giveUp(x.makes[0], ifRefuted(r.ifNoRoom(x.makes[0], err)))
 	}
 }
