@@ -41,6 +41,11 @@ wendy get -r /team 'fetched\tree'; diff -r -x .forkguard-sync a fetched/tree
 wendy put -r 'fetched\tree' /copy; test -z "$(wendy put -r -v fetched/tree /copy)"
 rm fetched/tree/big; wendy put -r --delete fetched/tree /copy; wendy get -r --delete /copy/d fetched; test "$(ls fetched)" = f
 
+head -c 20M /dev/urandom >large; alice put large /large
+leftover=fetched/.forkguard-partial-$(printf large | sha256sum | cut -c-16)-X
+(umask 077; head -c 10M large >"$leftover")
+wendy get /large fetched; cmp large fetched/large; test ! -e "$leftover"
+
 wendy sync w /team
 echo alice >a/d/f; head -c 3M /dev/urandom >a/big; rm -r a/gone; alice sync a /team
 echo wendy >w/d/f; echo more >>w/tool

@@ -10,4 +10,4 @@ Date: 2027-01-10. Status: fixed.
 
 **Test.** `TestAFileThatIsOpenForWritingStaysInTheCorner`, and `sync-keeps-a-mapped-files-late-writes-in-a-container`.
 
-**Cost.** On an overlay or NFS, replaced files take room for a week. macOS and Windows still keep them for an hour.
+**Cost.** On an overlay or NFS, replaced files take room for a week. macOS does not say whether a file is open, and still keeps it for an hour.

@@ -79,7 +79,7 @@ func (r *run) discard(slot string) {
 }
 
 // isDue reports whether an old version in the corner can get no more writes. Where the system does not say, that is taken to be so
-// after a week on Linux. Elsewhere it is so for every file, and after an hour.
+// after a week on Linux. Other systems never say that a file has no writer, so they keep it for only an hour.
 func (s *swap) isDue(writers fileid.Writers) bool {
 	keepFor := time.Hour
 	if runtime.GOOS == "linux" {

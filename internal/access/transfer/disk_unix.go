@@ -4,10 +4,13 @@ package transfer
 
 import (
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 const (
@@ -19,6 +22,12 @@ const (
 func SavedMode(local fs.FileMode) *fs.FileMode { return new(local & modeBits) }
 
 func hasMode(local fs.FileInfo, mode fs.FileMode) bool { return local.Mode()&modeBits == mode }
+
+// isOnlyOurs reports whether a file is this account's, has one name, and allows no more than a mode does.
+func isOnlyOurs(_ *os.File, info fs.FileInfo, mode fs.FileMode) bool {
+	stat := fileid.StatOf(info)
+	return info.Mode()&^mode == 0 && !stat.IsAnothers && stat.Links == 1
+}
 
 func isSameTime(local, saved time.Time) bool { return local.Equal(saved) }
 

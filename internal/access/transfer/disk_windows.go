@@ -3,9 +3,14 @@ package transfer
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/windows"
+
+	"forkguard.dev/forkguard/internal/sys/owneronly"
 )
 
 const (
@@ -17,6 +22,12 @@ const (
 func SavedMode(fs.FileMode) *fs.FileMode { return nil }
 
 func hasMode(fs.FileInfo, fs.FileMode) bool { return true }
+
+// isOnlyOurs reports whether a file has one name, and is closed to other accounts.
+func isOnlyOurs(f *os.File, info fs.FileInfo, _ fs.FileMode) bool {
+	var s windows.ByHandleFileInformation
+	return windows.GetFileInformationByHandle(windows.Handle(f.Fd()), &s) == nil && s.NumberOfLinks == 1 && !owneronly.IsOpen(f, info)
+}
 
 // isSameTime allows for the steps in which NTFS counts.
 func isSameTime(local, saved time.Time) bool { return local.Sub(saved).Abs() < 100*time.Nanosecond }

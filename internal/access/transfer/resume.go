@@ -15,7 +15,6 @@ import (
 	"sync"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/sys/fileid"
 	"forkguard.dev/forkguard/internal/sys/filelock"
 )
 
@@ -86,14 +85,15 @@ func (t *target) leftoversIn(dir string) []string {
 // adopt opens and locks a leftover, if no other account can have changed or opened it that could not a new file. Otherwise it returns nil.
 func (t *target) adopt(left string, mode fs.FileMode) *os.File {
 	old, err := t.root.Lstat(left)
-	if err != nil || !old.Mode().IsRegular() || old.Mode()&^whileWriting(mode) != 0 {
-		return nil
-	}
-	if stat := fileid.StatOf(old); stat.IsAnothers || stat.Links != 1 {
+	if err != nil || !old.Mode().IsRegular() {
 		return nil
 	}
 	file, err := t.root.OpenFile(left, os.O_RDWR, 0)
 	if err != nil {
+		return nil
+	}
+	if !isOnlyOurs(file, old, whileWriting(mode)) {
+		file.Close()
 		return nil
 	}
 	locked := filelock.Try(file)

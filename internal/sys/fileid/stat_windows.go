@@ -4,6 +4,8 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/windows"
 )
 
 // StatOf asks the disk nothing. A listing has no file's number here, so the time of its creation stands for that.
@@ -15,8 +17,20 @@ func StatOf(info fs.FileInfo) Stat {
 	return Stat{Inode: uint64(s.CreationTime.Nanoseconds())}
 }
 
-// WritersOf cannot tell here. Few programs let a file be moved while they have it open.
-func WritersOf(*os.File) Writers { return MaybeWriters }
+// WritersOf opens the file again in a way that any writer prevents. It does not count on that to show every mapping.
+func WritersOf(f *os.File) Writers {
+	name, err := windows.UTF16PtrFromString(f.Name())
+	if err != nil {
+		return MaybeWriters
+	}
+	again, err := windows.CreateFile(name, windows.GENERIC_READ, windows.FILE_SHARE_READ|windows.FILE_SHARE_DELETE, nil, windows.OPEN_EXISTING, 0, 0)
+	if err == nil {
+		windows.CloseHandle(again)
+	} else if err == windows.ERROR_SHARING_VIOLATION {
+		return HasWriters
+	}
+	return MaybeWriters
+}
 
 // BirthOf returns 0, since the Inode here is that time already.
 func BirthOf(string) int64 { return 0 }
