@@ -19,15 +19,15 @@ var errWiderReaders = fault.Because(fault.ErrPermission,
 // has no policy, and a symlink's writer chooses for whoever follows it.
 func Leaves(private iter.Seq[string], from, to string) string {
 	for dir := range private {
-		if IsWithin(from, dir) && !IsWithin(to, dir) {
+		if isWithin(from, dir) && !isWithin(to, dir) {
 			return dir
 		}
 	}
 	return ""
 }
 
-// IsWithin reports whether a path is dir, or below it.
-func IsWithin(name, dir string) bool {
+// isWithin reports whether a path is dir, or below it.
+func isWithin(name, dir string) bool {
 	rest, has := strings.CutPrefix(name, dir)
 	return has && (dir == "/" || rest == "" || rest[0] == '/')
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/task"
 )
 
 // maxFollowed is how many symlinks Linux follows for one path.
@@ -87,7 +86,7 @@ func checkExposure(ctx context.Context, c *client.Client, links []string, target
 			reached = rule.Path
 		}
 		for _, link := range links {
-			if task.Leaves(slices.Values([]string{rule.Path}), reached, link) != "" {
+			if client.LeftPrivate(slices.Values([]string{rule.Path}), reached, link) != "" {
 				return refusef("%s leads to %s, and %s has readers of its own: name that place yourself", link, target, rule.Path)
 			}
 		}
@@ -96,4 +95,4 @@ func checkExposure(ctx context.Context, c *client.Client, links []string, target
 }
 
 // IsWithin reports whether a path is dir, or below it.
-func IsWithin(name, dir string) bool { return task.IsWithin(name, dir) }
+func IsWithin(name, dir string) bool { return dir == "/" || strings.HasPrefix(name+"/", dir+"/") }

@@ -7,9 +7,8 @@ import (
 	"path"
 	"strings"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/synced/plan"
-	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/task"
 )
 
 // A local folder does not show who may read it. So a sync stops where it would take a private directory's files
@@ -17,7 +16,7 @@ import (
 
 // inside returns a path that has the rules of a directory's entries. One that is too deep for any stands for itself.
 func inside(dir string) string {
-	if strings.Count(dir, "/") >= format.MaxDepth {
+	if strings.Count(dir, "/") >= client.MaxDepth {
 		return dir
 	}
 	return path.Join(dir, "_")
@@ -105,5 +104,5 @@ func (r *run) checkPrivateStays(ctx context.Context, dir *plan.Entry, prefix str
 
 // leftPrivate returns the private directory that an entry leaves by going from one path to another, or "".
 func (r *run) leftPrivate(from, to string) string {
-	return task.Leaves(maps.Keys(r.record.private), r.remote(from), r.remote(to))
+	return client.LeftPrivate(maps.Keys(r.record.private), r.remote(from), r.remote(to))
 }

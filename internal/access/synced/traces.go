@@ -11,7 +11,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/sys/fileid"
-	"forkguard.dev/forkguard/internal/task"
 )
 
 // traces describe the local entries of the private directories, by path, as they were when it was last known that none had left.
@@ -131,7 +130,7 @@ func (s *surveyor) visit(name string, info fs.FileInfo, below *scanned) {
 // renewTraces comes once no private entry is found to have left. It reports whether any has come, gone or been replaced.
 func (r *run) renewTraces(local *scanned) bool {
 	for _, dir := range r.retired {
-		isInside := func(s *swap) bool { return task.IsWithin(r.remote(s.path), dir) }
+		isInside := func(s *swap) bool { return strings.HasPrefix(r.remote(s.path), dir+"/") }
 		if !slices.ContainsFunc(slices.Collect(maps.Values(r.record.swaps)), isInside) { // The corner may yet get an edit of one of its files.
 			delete(r.record.private, dir)
 		}
