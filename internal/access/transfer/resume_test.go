@@ -111,7 +111,7 @@ func TestHolesAreNeitherReadNorWritten(t *testing.T) {
 	const size = 1 << 42
 	ctx, alice := t.Context(), inproc.Start(t, 1, "alice").Client("alice")
 	src, dst := t.TempDir(), t.TempDir()
-	sparseImage(t, src+"/image", size)
+	fixture.Must(0, sparseImage(t, src+"/image", size).Close())
 	for round := range 2 {
 		var changes atomic.Int32
 		options := Options{Sync: Sync{Report: func(c Change) {
