@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/cipher"
 	"errors"
 	"io/fs"
@@ -35,9 +36,9 @@ type recentWrites struct {
 	marker string
 
 	mu         sync.Mutex
-	marked     bool // this run has made the marker
-	unfinished int  // updates that were begun, and have no record yet
-	gapOwed    bool // a save is missing, and no record says so yet
+	marked     bool  // this run has made the marker
+	unfinished int   // updates that were begun, and have no record yet
+	owedGap    *save // a save may be missing, and no record says so yet
 }
 
 // A ring holds from one to two times these many bytes.
@@ -83,6 +84,12 @@ func (p *position) code(c *codec.Coder) {
 
 func (s *save) isGap() bool { return len(s.changes) == 0 }
 
+// killedGap stands for the saves that were under way when a process was killed.
+func killedGap() *save { return &save{first: 1} }
+
+// isWideGap reports whether a gap may hide saves that were confirmed.
+func (s *save) isWideGap() bool { return s.isGap() && s.time == 0 && s.first == 0 }
+
 func (s *save) Code(c *codec.Coder) {
 	s.codeFirstLayout(c)
 	codec.Uint(c, &s.generation)
@@ -121,18 +128,26 @@ func (d *recentWrites) mark() error {
 	if d.marked {
 		return nil
 	}
-	f, err := os.OpenFile(d.marker, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		d.marked = true
-		d.gapOwed = true
-		return nil
+	if left, err := os.ReadFile(d.marker); err == nil && len(left) > 0 && string(left) == bootID() {
+		d.owedGap = cmp.Or(d.owedGap, killedGap())
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		d.owedGap = new(save)
 	}
-	if err != nil {
+	if d.owedGap != nil && d.write(d.owedGap) == nil { // now, since the new marker hides a loss of power
+		d.owedGap = nil
+	}
+	if err := os.WriteFile(d.marker, []byte(bootID()), 0o600); err != nil {
 		return err
 	}
 	d.marked = true
-	return errors.Join(f.Close(), durable.SyncDir(filepath.Dir(d.marker)))
+	return durable.SyncDir(filepath.Dir(d.marker))
 }
+
+// bootID changes whenever the machine starts, and so may have lost what was not on disk. It is empty except on Linux.
+var bootID = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+})
 
 // finish ends an update that was submitted at some time. If its caller was told that it may
 // still apply, that is a gap, unless add is called for it later.
@@ -168,14 +183,14 @@ func (d *recentWrites) add(s *save) {
 // record writes s, after any gap that is owed. d.mu is held.
 func (d *recentWrites) record(s *save) {
 	var err error
-	if d.gapOwed {
-		err = d.write(&save{})
+	if d.owedGap != nil {
+		err = d.write(d.owedGap)
 	}
 	if err == nil {
 		err = d.write(s)
 	}
-	d.gapOwed = err != nil
-	if err != nil {
+	if d.owedGap = nil; err != nil {
+		d.owedGap = new(save)
 		d.log.Warn("cannot record a save, so a recovery would not list it", "error", err)
 	}
 }
@@ -213,8 +228,8 @@ func (d *recentWrites) all() (saves []save, err error) {
 		}
 		saves = append(saves, s)
 	}
-	if d.gapOwed {
-		saves = append(saves, save{})
+	if d.owedGap != nil {
+		saves = append(saves, *d.owedGap)
 	}
 	return slices.DeleteFunc(saves, func(s save) bool { return s.isGap() && recorded[s.time] }), err
 }
@@ -238,7 +253,7 @@ func (d *recentWrites) decode(record []byte) save {
 func (d *recentWrites) close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.marked && d.unfinished == 0 && !d.gapOwed && d.saves.Sync() == nil {
+	if d.marked && d.unfinished == 0 && d.owedGap == nil && d.saves.Sync() == nil {
 		os.Remove(d.marker)
 	}
 	d.marked = false
@@ -252,7 +267,9 @@ func (d *recentWrites) replace(saves []save) error {
 	for i := 0; i < len(saves) && err == nil; i++ {
 		err = d.write(&saves[i])
 	}
-	d.gapOwed = err != nil
+	if d.owedGap = nil; err != nil {
+		d.owedGap = new(save)
+	}
 	return err
 }
 

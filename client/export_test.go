@@ -379,3 +379,6 @@ func (c *Client) PurgeAround(ctx context.Context, plan *Purge, between func()) e
 		return c.checkPlan(ctx, plan)
 	})
 }
+
+// InBatchesOf has SaveAgainWith merge about so many changes at a time.
+func InBatchesOf(changes int) SaveAgainOptions { return SaveAgainOptions{batch: changes} }

@@ -186,28 +186,15 @@ func (c *Client) listCutOff(ctx context.Context, next *Client, amendments []form
 	m := resave.Move{From: c.device, To: next.device, Amendments: amendments, Saves: mapped(records, func(s *save) resave.Save {
 		return resave.Save{
 			Head: s.head, First: s.first, Time: s.time, Changes: mapped(s.changes, (*Change).toPlain),
-			Generation: s.generation, Size: s.size, OthersRenamed: s.othersRenamed,
+			Generation: s.generation, Size: s.size, OthersRenamed: s.othersRenamed, IsWide: s.isWideGap(),
 		}
 	})}
-	if c.lostAmendments(next) {
-		m.LastZoneDepth = func(name string) int { return c.lastZoneDepth(ctx, next, name) }
+	if m.Privacy, err = c.lastReaders(ctx, next, amendments); err != nil {
+		return false, err
 	}
 	lastKept, forgotten, err := c.cutOffs().Add(ctx, m)
 	if err != nil {
 		return false, err
 	}
 	return forgotten, c.recent.replace(slices.DeleteFunc(records, func(s save) bool { return s.head.Size > lastKept.Size }))
-}
-
-// lastZoneDepth returns the depth of the zone that a path is in, by the last policy that c has seen.
-// c may have had no time to fetch that policy's keys, so next's tags count too. Either may fail part of the way.
-func (c *Client) lastZoneDepth(ctx context.Context, next *Client, name string) int {
-	known := c.device.KnownPolicy()
-	before, _ := c.keys.locate(ctx, known, name)
-	now, err := next.keys.locate(ctx, next.device.KnownPolicy(), name)
-	dir := now.tags
-	if err == nil && len(dir) > 0 {
-		dir = dir[:len(dir)-1]
-	}
-	return max(before.depth, len(known.Zone(dir).Path))
 }

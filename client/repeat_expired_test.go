@@ -32,7 +32,7 @@ func testSavingAgainKeepsWritesThroughLinksOnceTheChosenHeadHasExpired(t *testin
 		dave.ok(err)
 	}
 	dave.ok(dave.SaveAgain(dave.ctx, func(client.CutOff, string, error) {}))
-	if got, want := dave.contents("/docs"), "f=dave g.cut-off=dave g=1 keep=0 too=0"; got != want {
+	if got, want := dave.contents("/docs"), "f.cut-off=dave g.cut-off=dave g=1 keep=0 too=0"; got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }

@@ -153,7 +153,7 @@ func (l *updateLimit) BeforeUpdate(ctx context.Context, _ []string) (func(), err
 
 // stopSavingAgain runs SaveAgain up to some point. "before 2" stops before its second update, "after 2" is killed
 // before it has logged its second change as done, and "power 2" loses all that it has logged of two changes.
-func (u user) stopSavingAgain(stop string) {
+func (u user) stopSavingAgain(stop string, batch int) {
 	var how string
 	var count int
 	fmt.Sscan(stop, &how, &count)
@@ -165,7 +165,7 @@ func (u user) stopSavingAgain(stop string) {
 	}
 	logged := must(u.LoggedSteps())
 	done := 0
-	u.SaveAgain(ctx, func(_ client.CutOff, _ string, left error) {
+	u.SaveAgainWith(ctx, client.InBatchesOf(batch), func(_ client.CutOff, _ string, left error) {
 		if left == nil {
 			done++
 		}
@@ -188,6 +188,22 @@ func (m model) count(text string) (names int) {
 		}
 	}
 	return names
+}
+
+// logHas reports whether a file with a text has been saved below a directory as NAME.cut-off, as one is that its maker had removed.
+func (u user) logHas(dir, text string) bool {
+	for epoch := u.view().Epoch(); epoch > 1; epoch-- {
+		view := must(u.ViewAt(u.ctx, epoch))
+		if _, err := view.Stat(u.ctx, dir); err != nil {
+			return false
+		}
+		for name, described := range u.describe(view, dir) {
+			if strings.Contains(name, ".cut-off") && strings.Contains(described+" ", text+" ") {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func hasStep(steps []string, prefix string) bool {
@@ -232,8 +248,8 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 		alice.ok(alice.resume())
 		must(dave.Recover(dave.ctx))
 	}
-	for _, stop := range h.stops {
-		dave.stopSavingAgain(stop)
+	for i, stop := range h.stops {
+		dave.stopSavingAgain(stop, 1+i%3)
 	}
 	halfway := alice.texts("/docs")
 	h.meanwhile = alice.takeSome(h.meanwhile)
@@ -279,7 +295,8 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 			othersTookAway := overtaken.count(text) < halfway.count(text) || theirs.count(text) < common.count(text)
 			heTookAway := isCommon(text) && slices.ContainsFunc(daves, func(m model) bool { return m.count(text) < common.count(text) }) && len(daves) > 1
 			isHersToSave := isCommon(text) && herLeft > 0
-			if text != isDir && final.count(text) == 0 && !othersTookAway && !heTookAway && !isLeft(text) && !isHersToSave {
+			isLost := text != isDir && final.count(text) == 0 && !othersTookAway && !heTookAway && !isLeft(text) && !isHersToSave
+			if isLost && !(hasColleague || hasStep(h.cut, "unrecorded")) || isLost && !alice.logHas("/docs", text) {
 				complaint = "the text " + text + " is nowhere"
 			}
 		}

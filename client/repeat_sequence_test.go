@@ -20,15 +20,15 @@ func TestSavingAgainRenamesADirectoryWithItsOwnCopies(t *testing.T) {
 	}.check(t)
 }
 
-func TestSavingAgainPutsBackWhatMadeWayInVain(t *testing.T) {
+func TestSavingAgainClearsNoNameInVain(t *testing.T) {
 	t.Parallel()
 	t.Run("a directory", cutOffCase{
 		common: "mkdir www; mkdir www/sub; write www/sub/f old; mkdir new; write new/f 1", daveCut: "mv www aside; mv new www", since: "write new/f 2",
-		want: "aside/ aside/sub/ aside/sub/f=old new/ new/f=2 www/ www/sub/ www/sub/f=old", left: 1,
+		want: "aside/ aside/sub/ aside/sub/f=old new/ new/f=2 www/ www/f=1",
 	}.check)
 	t.Run("nothing that a colleague has removed", cutOffCase{
 		common: "write f old; write g new", daveCut: "rm f; large big; mv g f", since: "rm f",
-		want: "g=new", left: 2,
+		want: "g=new", left: 3,
 	}.check)
 	t.Run("a file, until its successor can follow", func(t *testing.T) {
 		th := cutOffCase{common: "write f old; mkdir d; write d/g new", daveCut: "rm f; mv d/g f", since: "lock d"}.split(t)
@@ -128,7 +128,7 @@ func TestSavingAgainMakesASpanThatNeedsNoRoom(t *testing.T) {
 }
 
 // It is a rule that refuses the successor, and the quota that refuses a copy.
-func TestSavingAgainPutsBackARenamedFileUnderAFullQuota(t *testing.T) {
+func TestSavingAgainKeepsARenamedFilesNameUnderAFullQuota(t *testing.T) {
 	th := cutOffCase{common: "write f old; mkdir d; write d/g new", daveCut: "mv f aside; mv d/g f", since: "lock d"}.split(t)
 	th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 3}, "/docs"))
 	th.dave.saveAgain()
@@ -150,7 +150,7 @@ func TestSavingAgainGoesOnWhereverASpanWasStopped(t *testing.T) {
 				daveCut: "mv f.1 f.2; mv f f.1; rm g; write g new; write tmp 2; mv tmp f; write f 3; rm f.2",
 			}.split(t)
 			th.alice.ok(th.alice.SetQuotas(th.alice.ctx, client.Usage{Files: 4}, "/docs"))
-			th.dave.stopSavingAgain(stop)
+			th.dave.stopSavingAgain(stop, 1)
 			if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); left > 0 || got != "f.1=1 f=3 g=new" {
 				t.Errorf("%d changes were left, and there is %s", left, got)
 			}

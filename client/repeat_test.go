@@ -46,7 +46,7 @@ func (u user) take(step string) error {
 	case "write":
 		return u.try(u.file(name, words[2]))
 	case "large": // which the device does not keep, and which is lost with the servers
-		_, err := u.WriteFile(u.ctx, name, make([]byte, 100<<10))
+		_, err := u.WriteFile(u.ctx, name, largeBytes(words[2]+"*"))
 		return err
 	case "create":
 		return u.try(client.Check("/docs"), u.file(name, words[2]).IfAbsent())
@@ -84,6 +84,9 @@ func (u user) take(step string) error {
 	return nil
 }
 
+// largeBytes pads a text with zeros, which texts leaves out.
+func largeBytes(text string) []byte { return append([]byte(text), make([]byte, 100<<10)...) }
+
 // texts maps the paths below a directory to a file's text or a symlink's target, and to isDir.
 func (u user) texts(root string) model {
 	u.t.Helper()
@@ -101,7 +104,7 @@ func (u user) texts(root string) model {
 		default:
 			text, _, err := u.ReadFile(u.ctx, name)
 			u.ok(err)
-			found[name] = string(text)
+			found[name] = strings.TrimRight(string(text), "\x00")
 		}
 	}
 	return found
@@ -157,29 +160,29 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		"names that others have taken": {
 			daveCut: "write x dave; write y one; write y two; write z one; rm z; mkdir w",
 			since:   "mkdir x; write y new; write z new; write w new",
-			want:    "w=new x.cut-off=dave x/ y.cut-off=two y=new z=new", left: 1,
+			want:    "w.cut-off/ w=new x.cut-off=dave x/ y.cut-off=two y=new z=new",
 		},
 		"removals": {
 			common:  "write gone 0; write both 0; write newer 0; write bare 0; mkdir d; write d/f 0",
 			daveCut: "rm newer; chmod bare; rm-r d; rm both; rm gone",
 			since:   "write newer new; rm both; rm bare; write d/f new",
-			want:    "d/ d/f=new newer=new", left: 3,
+			want:    "d/ d/f=new newer=new",
 		},
 		"a copy that cannot be saved": {
 			common:  "write f old; write g other; write h 0; mkdir locked",
 			daveCut: "write locked/copy old; write f dave; write g dave; rm h",
 			since:   "lock locked",
-			want:    "f.cut-off=old f=dave g=dave h=0 locked/", left: 2,
+			want:    "f=old g=other h=0 locked/", left: 4,
 		},
 		"a move that cannot be made": {
 			common:  "mkdir d; write d/f 0; mkdir locked",
 			daveCut: "mv d locked/d; mkdir d; write d/f dave",
 			since:   "lock locked",
-			want:    "d/ d/f.cut-off=dave d/f=0 locked/", left: 1,
+			want:    "d/ d/f=0 locked/", left: 3,
 		},
 		"a file that cannot be moved": {
 			common: "write f 0; mkdir locked", daveCut: "mv f locked/f; write f dave", since: "lock locked",
-			want: "f.cut-off=0 f=dave locked/", left: 1,
+			want: "f=0 locked/", left: 2,
 		},
 		"a name that is moved twice": {
 			common: "write f 0", daveCut: "mv f g; write f dave; mv f h; write g again", since: "write f new",
@@ -192,11 +195,11 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"a directory that would replace a new one": {
 			common: "mkdir d", daveCut: "mv d e", since: "mkdir e",
-			want: "d/ e/", left: 1,
+			want: "e/",
 		},
 		"a directory that has changed": {
 			common: "mkdir d; write d/f 0", daveCut: "mv d e", since: "chmod d",
-			want: "d/ d/f=0", left: 1,
+			want: "e/ e/f=0",
 		},
 		"a source that has changed": {
 			common: "write f 0", daveCut: "mv f g", since: "write f new",
@@ -204,42 +207,42 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"a source that is now in another zone": {
 			common: "write f 0; mkdir z", daveCut: "mv f z/f", since: "zone z; write f new",
-			want: "f=new z/", left: 1,
+			want: "f=new z/ z/f=0",
 		},
 		"a directory with newer work in it": {
 			common: "mkdir d; mkdir d/sub; write d/sub/f 0", daveCut: "mkdir new; write new/f dave; mv d old; mv new d", since: "write d/sub/f new",
-			want: "d/ d/sub/ d/sub/f=new new/ new/f=dave", left: 2,
+			want: "d/ d/f=dave d/sub/ d/sub/f=new old/ old/sub/ old/sub/f=0",
 		},
 		"a write through a link that is then removed": {
 			common: "write keep 0; ln keep f", daveCut: "write f dave; mv f g; rm g", since: "write keep new",
-			want: "f=new g=dave keep=new", left: 1,
+			want: "f=new g.cut-off=dave keep=new",
 		},
 		"a write through a link whose name is removed and used again": {
 			common: "write keep 0; ln keep f", daveCut: "write f dave; rm f; write f two; write f three", since: "write keep new",
-			want: "f.cut-off-2=three f.cut-off=dave f=new keep=new", left: 1,
+			want: "f.cut-off-2=dave f.cut-off=three f=new keep=new",
 		},
 		"the same, where the write has got the name": {
 			common: "write keep 0; ln keep f", daveCut: "write f dave; rm f; write f two; write f three", since: "rm f",
-			want: "f.cut-off=dave f=three keep=0", left: 1,
+			want: "f.cut-off=dave f=three keep=0",
 		},
 		"the same, where its directory is removed": {
 			common: "write keep 0; mkdir d; ln keep d/f", daveCut: "write d/f dave; rm-r d; mkdir d; write d/f two", since: "rm d/f",
-			want: "d/ d/f.cut-off=dave d/f=two keep=0", left: 1,
+			want: "d/ d/f=two f.cut-off=dave keep=0",
 		},
 		"renames onto links, of files that have changed": {
 			common:  "write keep 0; ln keep f; write g 1; write twin 2; ln twin h; write i 3",
 			daveCut: "write keep dave; mv g f; mv i h", since: "write g new; write i new",
 			want: "f=1 g=new h=3 i=new keep=dave twin=2",
 		},
-		"links whose removal is left": {
+		"links that are removed after a rename": {
 			common:  "write keep 0; ln keep f; write twin 1; ln twin g; mkdir d",
 			daveCut: "mv d e; write f dave; rm f; write f two; rm g; write g three", since: "write d/new new",
-			want: "d/ d/new=new f=two g=three keep=dave twin=1", left: 3,
+			want: "d/ d/new=new e/ f=two g=three keep=dave twin=1",
 		},
-		"links whose rename is left": {
+		"a link that is renamed onto another": {
 			common:  "write keep 0; ln keep f; write twin 1; ln twin g; mkdir d",
 			daveCut: "mv d e; mv f g; write f two; write g three", since: "write d/new new",
-			want: "d/ d/new=new f.cut-off=0 f=two g=three keep=0 twin=1", left: 2,
+			want: "d/ d/new=new e/ f=two g=three keep=three twin=1",
 		},
 		"a write through a link that is then replaced": {
 			common: "write keep 0; ln keep f", daveCut: "write f dave; write g other; mv g f", since: "rm f",
@@ -249,17 +252,17 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 			common: "write keep 0; ln keep f", daveCut: "write f dave; rm f; write f again; rm f",
 			want: "keep=dave",
 		},
-		"a link in a directory whose removal is left": {
+		"a link in a directory that is removed": {
 			common: "write keep 0; mkdir d; ln keep d/f", daveCut: "write keep dave; rm-r d; mkdir d; write d/f two",
-			want: "d/ d/f=two keep=dave", left: 1,
+			want: "d/ d/f=two keep=dave",
 		},
 		"a link that a colleague has moved to a name that is then written": {
 			common: "write keep 0; ln keep f", daveCut: "write keep dave; write g other", since: "mv f g",
-			want: "g.cut-off=dave g=other keep=dave",
+			want: "g.cut-off=other g=dave keep=dave",
 		},
 		"the same, where that name is written twice": {
 			common: "write keep 0; ln keep f", daveCut: "write g first; write keep dave; write g other", since: "mv f g",
-			want: "g.cut-off-2=dave g=other keep=dave",
+			want: "g.cut-off=other g=dave keep=dave",
 		},
 		"a link that a colleague has made": {
 			common: "write f 0", daveCut: "write f dave; write g other", since: "ln f g",
@@ -267,7 +270,7 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"a write through a link whose other name a colleague has replaced": {
 			common: "write keep 0; ln keep f", daveCut: "write f dave; rm f", since: "write new new; mv new keep",
-			want: "f=dave keep=new", left: 1,
+			want: "f.cut-off=dave keep=new",
 		},
 		"a rename between two names of a file, which changed nothing": {
 			common: "write keep 0; ln keep f", daveCut: "mv keep f; rm f", since: "rm f",
@@ -279,7 +282,7 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"the same, where a colleague has taken the link's name": {
 			common: "write f 0", daveCut: "ln f g; write g dave; rm g", since: "write g new",
-			want: "f=0 g.cut-off=dave g=new", left: 1,
+			want: "f=dave g=new",
 		},
 		"a write through a link that a symlink then replaces": {
 			common: "write keep 0; ln keep f", daveCut: "write f dave; symlink f target", since: "rm f",
@@ -287,7 +290,7 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"the same, where the write has gone beside the name": {
 			common: "write keep 0; ln keep f", daveCut: "write f dave; symlink f target", since: "write keep new",
-			want: "f.cut-off-2=target f.cut-off=dave f=new keep=new",
+			want: "f.cut-off-2=dave f.cut-off=target f=new keep=new",
 		},
 		"a symlink that replaces a link, and is renamed onto its other name": {
 			common: "write keep 0; ln keep f", daveCut: "symlink f one; mv f keep; symlink f two",
@@ -315,7 +318,7 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"a rename between two names that a colleague had parted": {
 			common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f one; mv f keep; write f two",
-			want: "f.cut-off-2=one f.cut-off=0 f=two keep=one",
+			want: "f=two keep.cut-off-2=one keep.cut-off=0 keep=one",
 		},
 		"a colleague's link to a file that is written twice and then replaced": {
 			common: "write f 0", aliceCut: "ln f g", daveCut: "write f one; write f two; write new three; mv new f",
@@ -329,10 +332,10 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 			common: "write f 0", daveCut: "write f; large f", want: "f=0", left: 2,
 		},
 		"the same, after a whole save": {
-			common: "write f 0", daveCut: "write f one; write f; large f", want: "f.cut-off=one f=0", left: 2,
+			common: "write f 0", daveCut: "write f one; write f; large f", want: "f=one", left: 2,
 		},
 		"the same, before a whole save": {
-			common: "write f 0", daveCut: "write f; large f; write f two", want: "f=two", left: 2,
+			common: "write f 0", daveCut: "write f; large f; write f two", want: "f=two",
 		},
 		"a removal that made way for lost contents": {
 			common: "write f 0; write g 1", daveCut: "rm f; rm g; large f; large new; mv new g", want: "f=0 g=1", left: 5,
@@ -345,20 +348,19 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"files in place of those that a colleague had moved": {
 			common: "write f 0; write g 1; write h 2; write i 3", aliceCut: "mv f f1; mv g g1; mv h h1; write f draft",
-			daveCut: "write g dave; mv i h; rm f", want: "f=0 g.cut-off=1 g=dave h.cut-off=2 h=3", left: 1,
+			daveCut: "write g dave; mv i h; rm f", want: "f.cut-off=0 g.cut-off=1 g=dave h.cut-off=2 h=3",
 		},
 		"files that a colleague may have copied": {
-			common: "write f 0; write g 1", aliceCut: "large copy", daveCut: "write g dave; rm f", want: "f=0 g.cut-off=1 g=dave", left: 1,
+			common: "write f 0; write g 1", aliceCut: "large copy", daveCut: "write g dave; rm f", want: "f.cut-off=0 g.cut-off=1 g=dave",
 		},
 		"names that a colleague had freed": {
 			common:   "write a 0; write b 0; write c 0; write s 1; write t 2; write l 0; ln l twin; mkdir d; write d/f 0; mkdir e",
 			aliceCut: "rm a; rm b; rm c; rm l; rm-r d; rm e",
 			daveCut:  "create a dave; mv-n s b; ln t c; create l dave; mkdir d; write d/f dave; write e dave",
-			want: "a.cut-off=0 a=dave b.cut-off=0 b=1 c.cut-off=0 c=2 d/ d/f.cut-off=dave d/f=0 " +
-				"e.cut-off=dave e/ l.cut-off=0 l=dave t=2 twin=0",
+			want:     "a.cut-off=0 a=dave b.cut-off=0 b=1 c.cut-off=0 c=2 d.cut-off/ d.cut-off/f=0 d/ d/f=dave e=dave l=dave t=2 twin=0",
 		},
 	} {
-		t.Run(name, c.check)
+		faketime.Run(t, name, c.check)
 	}
 }
 
@@ -370,7 +372,6 @@ func (c cutOffCase) check(t *testing.T) {
 	}
 }
 
-// By then the name holds a later file, so the removal must stay undone.
 func TestSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval(t *testing.T) {
 	faketime.Test(t, testSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval)
 }
@@ -378,14 +379,14 @@ func TestSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval(t *test
 func testSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval(t *testing.T) {
 	dave := cutOffCase{common: "write keep 0; ln keep f", daveCut: "write f dave; rm f; write f two", since: "rm f"}.recovered(t)
 	for range 2 {
-		if left, got := dave.saveAgain(), dave.contents("/docs"); got != "f.cut-off=dave f=two keep=0" || left != 1 {
+		if left, got := dave.saveAgain(), dave.contents("/docs"); got != "f.cut-off=dave f=two keep=0" || left != 0 {
 			t.Errorf("got %s, with %d left", got, left)
 		}
 	}
 }
 
-// The first run leaves the link or the rename, so the write reaches no other name. The second must not remove it.
-func TestSavingAgainASecondTimeKeepsAWriteThatMissedItsOtherNames(t *testing.T) {
+// The first run stops before the link or the rename.
+func TestSavingAgainASecondTimeBringsAWriteToItsOtherNames(t *testing.T) {
 	t.Parallel()
 	for _, naming := range []string{"ln keep g", "mv f g"} {
 		faketime.Run(t, naming, func(t *testing.T) {
@@ -394,28 +395,15 @@ func TestSavingAgainASecondTimeKeepsAWriteThatMissedItsOtherNames(t *testing.T) 
 			}.split(t)
 			th.dave.saveAgain()
 			th.alice.perform("unlock d")
-			if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); !strings.Contains(got, "g=dave") || left != 1 {
+			if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); !strings.Contains(got, "keep=dave") || left != 0 {
 				t.Errorf("got %s, with %d left", got, left)
 			}
 		})
 	}
 }
 
-func TestSavingAgainASecondTimeStillLeavesARemovalWhoseDirectoryHasMoved(t *testing.T) {
-	faketime.Test(t, testSavingAgainASecondTimeStillLeavesARemovalWhoseDirectoryHasMoved)
-}
-
-func testSavingAgainASecondTimeStillLeavesARemovalWhoseDirectoryHasMoved(t *testing.T) {
-	dave := cutOffCase{common: "mkdir p; mkdir p/d; write p/d/f 0", daveCut: "rm-r p/d; mv p q; mv q r"}.recovered(t)
-	for range 2 {
-		if left, got := dave.saveAgain(), dave.contents("/docs"); got != "r/ r/d/ r/d/f=0" || left != 1 {
-			t.Errorf("got %s, with %d left", got, left)
-		}
-	}
-	dave.perform("rm-r r/d")
-	if left := dave.saveAgain(); left != 0 {
-		t.Errorf("%d are left once he has removed it by hand", left)
-	}
+func TestSavingAgainRemovesATreeWhoseDirectoryThenMoved(t *testing.T) {
+	faketime.Test(t, cutOffCase{common: "mkdir p; mkdir p/d; write p/d/f 0", daveCut: "rm-r p/d; mv p q; mv q r", want: "r/"}.check)
 }
 
 // Dave's device has not heard of the rule's removal when it begins, nor of its return.
@@ -456,7 +444,8 @@ func TestSavingAgainShowsNothingThatWasLaterMadePrivate(t *testing.T) {
 		{"write p/f secret", "dave", "open=1 p/ p/f=secret"},
 		{"write p/f secret", "alice", "open=1 p/"},
 		{"write p/new secret; mv p/new p/f", "dave", "open=1 p/ p/f=secret"},
-		{"write f secret; mv f p/f", "dave", "open=1 p/"},
+		{"write f secret; mv f p/f", "dave", "open=1 p/ p/f=secret"},
+		{"mkdir d; write d/f secret; mv d e; mv e/f p/f; rm e", "dave", "open=1 p/ p/f=secret"},
 	} {
 		faketime.Run(t, c.daveCut+" for "+c.reader, func(t *testing.T) {
 			th := newTheft(t)
@@ -613,7 +602,7 @@ func testSavingAgainStopsWhenItIsInterruptedAndForgetsNothing(t *testing.T) {
 	ctx, interrupt := context.WithCancel(dave.ctx)
 	defer interrupt()
 	reports := 0
-	err := dave.SaveAgain(ctx, func(client.CutOff, string, error) {
+	err := dave.SaveAgainWith(ctx, client.InBatchesOf(1), func(client.CutOff, string, error) {
 		reports++
 		interrupt()
 	})
@@ -647,14 +636,14 @@ func TestSavingAgainGoesOnWhereverItWasStopped(t *testing.T) {
 			for stopAt := 1; stopAt < 12; stopAt++ {
 				ctx, interrupt := context.WithCancel(dave.ctx)
 				reports := 0
-				dave.SaveAgain(ctx, func(client.CutOff, string, error) {
+				dave.SaveAgainWith(ctx, client.InBatchesOf(1), func(client.CutOff, string, error) {
 					reports++
 					if !killed || reports == min(stopAt, 2) { // the change that was lost is reported again
 						interrupt()
 					}
 				})
 				interrupt()
-				if killed {
+				if killed && fixture.Must(dave.LoggedSteps()) > 0 {
 					dave.ok(dave.LoseLastStep())
 				}
 			}
@@ -667,7 +656,7 @@ func TestSavingAgainGoesOnWhereverItWasStopped(t *testing.T) {
 		dave := history.recovered(t)
 		for patience := 100 * time.Microsecond; len(fixture.Must(dave.CutOff())) > 0 && patience < 10*time.Second; patience += patience / 20 {
 			ctx, cancel := context.WithTimeout(dave.ctx, patience)
-			dave.SaveAgain(ctx, func(client.CutOff, string, error) {})
+			dave.SaveAgainWith(ctx, client.InBatchesOf(1), func(client.CutOff, string, error) {})
 			cancel()
 		}
 		if left, got := dave.saveAgain(), dave.contents("/docs"); got != want || left != 0 {
@@ -709,9 +698,11 @@ func TestSavingAgainDestroysNothingAfterAGapInTheRecord(t *testing.T) {
 			if !fixture.Must(dave.Recover(dave.ctx)).Forgotten {
 				t.Error("the recovery does not say that its list may be short")
 			}
-			dave.saveAgain()
-			dave.saveAgain()
-			if got, want := dave.contents("/docs"), "pad=0 removed=report replaced.cut-off=report replaced=dave"; got != want {
+			if left := dave.saveAgain(); name == "the record overflows" && (left == 0 || dave.contents("/docs") != "pad=0 removed=report replaced=report") {
+				t.Errorf("with the beginning of the record missing, it has left %d, and %s", left, dave.contents("/docs"))
+			}
+			dave.ok(dave.SaveAgainWith(dave.ctx, client.SaveAgainOptions{SkipStuck: true}, func(client.CutOff, string, error) {}))
+			if got, want := dave.contents("/docs"), "pad=0 removed.cut-off=report replaced.cut-off=report replaced=dave"; got != want {
 				t.Errorf("got  %s\nwant %s", got, want)
 			}
 		})
@@ -759,7 +750,7 @@ func testSavingAgainKeepsAWriteThroughALinkThatTheOtherSideRemoved(t *testing.T)
 	as(t, th.Cluster, "carol").perform("rm d/f")
 	th.alice.ok(th.alice.resume())
 	fixture.Must(dave.Recover(dave.ctx))
-	if left, got := dave.saveAgain(), dave.contents("/docs"); got != "d/ d/f=dave keep=0" || left != 1 {
+	if left, got := dave.saveAgain(), dave.contents("/docs"); got != "d/ d/f.cut-off=dave keep=0" || left != 0 {
 		t.Errorf("got %s, with %d left", got, left)
 	}
 }
@@ -778,7 +769,7 @@ func testSavingAgainAfterTwoRestoresKeepsAWriteThroughALinkThatWasRemovedInBetwe
 	})
 	th.alice.ok(th.alice.resume())
 	fixture.Must(dave.Recover(dave.ctx))
-	if left, got := dave.saveAgain(), dave.contents("/docs"); got != "f=dave keep=0" || left != 1 {
+	if left, got := dave.saveAgain(), dave.contents("/docs"); got != "f.cut-off=dave keep=0" || left != 0 {
 		t.Errorf("got %s, with %d left", got, left)
 	}
 }
@@ -790,8 +781,8 @@ func TestSavingAgainAfterTwoRestoresReplacesOnlyWhatAllHistoriesHad(t *testing.T
 	for name, c := range map[string]struct{ first, alice, second, want string }{
 		"nobody has worked":       {first: "write f dave; rm g", want: "f=dave"},
 		"a colleague has saved":   {first: "write f dave; rm g", alice: "write f new; write g new", want: "f.cut-off=dave f=new g=new"},
-		"he never saw his link":   {first: "write e dave; ln e h", second: "write e one; write h two", want: "e.cut-off=dave e=one f=0 g=1 h.cut-off=two h=dave"},
-		"he has moved them since": {first: "write f dave; rm g", second: "mv f h; mv g i", want: "f.cut-off=0 f=dave h=dave i=1"},
+		"he never saw his link":   {first: "write e dave; ln e h", second: "write e one; write h two", want: "e.cut-off=dave e=one f=0 g=1 h.cut-off=dave h=two"},
+		"he has moved them since": {first: "write f dave; rm g", second: "mv f h; mv g i", want: "f=dave h=0 i=1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			th := cutOffCase{common: "write f 0; write g 1", daveCut: c.first, since: c.alice}.split(t)
@@ -818,9 +809,9 @@ func TestSavingAgainKeepsWhatACopyOfAHomeSavedOnTheOtherSide(t *testing.T) {
 	for steps, want := range map[string]string{
 		"write d/f dave":             "d/ d/f.cut-off=carol d/f=dave d/g=old pad=0",
 		"mv d/g d/f":                 "d/ d/f.cut-off=carol d/f=old pad=0",
-		"mv d/f h":                   "d/ d/f=carol d/g=old h=carol pad=0",
-		"mv d e":                     "d/ d/f=carol d/g=old pad=0",
-		"rm d/f; write d/g replaced": "d/ d/f=carol d/g=replaced pad=0",
+		"mv d/f h":                   "d/ d/g=old h=carol pad=0",
+		"mv d e":                     "e/ e/f=carol e/g=old pad=0",
+		"rm d/f; write d/g replaced": "d/ d/f.cut-off=carol d/g=replaced pad=0",
 	} {
 		t.Run(steps, func(t *testing.T) {
 			th := newTheft(t)
@@ -856,10 +847,10 @@ func TestSavingAgainReportsProgressWhileItLooksThroughADirectory(t *testing.T) {
 }
 
 func testSavingAgainReportsProgressWhileItLooksThroughADirectory(t *testing.T) {
-	dave := cutOffCase{common: "mkdir d; mkdir d/a; mkdir d/b", daveCut: "mv d e"}.recovered(t)
+	dave := cutOffCase{common: "mkdir d; mkdir d/a; mkdir d/b", daveCut: "mv d e", since: "write d/b/f new"}.recovered(t)
 	directories := 0
 	dave.ok(dave.SaveAgainWithProgress(dave.ctx, func(client.CutOff, string, error) {}, func() { directories++ }))
-	if got := dave.contents("/docs"); got != "e/ e/a/ e/b/" || directories != 3 {
+	if got := dave.contents("/docs"); got != "d/ d/b/ d/b/f=new e/ e/a/ e/b/" || directories < 3 {
 		t.Errorf("got %s, after %d reports of progress", got, directories)
 	}
 }

@@ -1,6 +1,6 @@
 # A rename and its refill as one update
 
-Date: 2027-01-10.
+Date: 2027-01-10. Status: replaced by [saving a state again](saving-a-state-again.md).
 
 **Problem.** `recover --save-again` repeats `mv log log.1; write log` one change at a time. If the second is refused, the name gets a copy of what it had.
 But a rename frees no room, so a full quota refuses that copy too, and a name that both histories had stays empty.

@@ -1,6 +1,6 @@
 # Saving again without destroying anything
 
-2027-01-05
+2027-01-05. Replaced in part: changes are no longer [repeated one by one](saving-a-state-again.md).
 
 ## The problem
 

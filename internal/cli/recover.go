@@ -142,18 +142,24 @@ func (a *app) sayDifferences(lines []string) {
 
 func newRecover(a *app) *cobra.Command {
 	var again, forget bool
+	var options client.SaveAgainOptions
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Go back to work after an alarm, and see which saves were cut off",
 		Long: `End this device's alarm, if an administrator has chosen a history to go on from
 (forkguard resume). Nothing else ends one. The evidence is kept.
 
-It lists this device's saves that the chosen history lacks. --save-again repeats
-them where their contents can still be had. It destroys nobody else's work: where
-it meets a version that yours may not have replaced, it keeps both and says so.
-The one that does not get the name goes beside it, as NAME.cut-off.`,
+It lists this device's saves that the chosen history lacks. --save-again brings the
+files to a state that this device had: the last one, or an earlier one if a change is
+stuck, as when its contents are gone. Mend the cause and repeat the command, or give
+--skip-stuck. It destroys nobody else's work: where it meets a version that yours may
+not have replaced, it keeps both and says so. The one that does not get the name goes
+beside it, as NAME.cut-off.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !again && (options.SkipStuck || options.AcceptReaders || options.DryRun) {
+				return usagef("--skip-stuck, --accept-readers and --dry-run go with --save-again")
+			}
 			a.recovering = true
 			err := a.alone(cmd, func(ctx context.Context, c *client.Client) error {
 				r, err := c.Recover(ctx)
@@ -171,7 +177,7 @@ The one that does not get the name goes beside it, as NAME.cut-off.`,
 					return err
 				}
 				if again {
-					return a.saveAgain(ctx, c)
+					return a.saveAgain(ctx, c, options)
 				}
 				return nil
 			})
@@ -184,9 +190,13 @@ The one that does not get the name goes beside it, as NAME.cut-off.`,
 	}
 	// --save-again spares the user redoing cut-off work by hand; that gain was not measured. It is off because it
 	// changes files on which others may have worked since. Give it after reading the list, if that work is still
-	// wanted. See journal/saving-again.md.
+	// wanted. See journal/saving-a-state-again.md.
 	cmd.Flags().BoolVar(&again, "save-again", false, "repeat the saves that were cut off")
 	cmd.Flags().BoolVar(&forget, "forget", false, "empty the list of them")
+	// For why these two are off, see client.SaveAgainOptions.
+	cmd.Flags().BoolVar(&options.SkipStuck, "skip-stuck", false, "go on past changes that cannot be saved again, but not in their directories")
+	cmd.Flags().BoolVar(&options.AcceptReaders, "accept-readers", false, "save files although a colleague may have moved them into a private directory")
+	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "end the alarm, but only say what would be saved again")
 	cmd.MarkFlagsMutuallyExclusive("save-again", "forget")
 	return cmd
 }
@@ -226,29 +236,38 @@ func describeCutOff(x client.CutOff) string {
 	return x.Op + " " + printable(x.Path)
 }
 
-func (a *app) saveAgain(ctx context.Context, c *client.Client) error {
-	saved, left := 0, 0
-	err := c.SaveAgainWithProgress(ctx, func(x client.CutOff, at string, why error) {
+func (a *app) saveAgain(ctx context.Context, c *client.Client, options client.SaveAgainOptions) error {
+	var saved, left, heldBack int
+	mayBePrivate := false
+	options.Progress = a.dog.feed
+	err := c.SaveAgainWith(ctx, options, func(x client.CutOff, _ string, why error) {
 		a.dog.feed()
-		if why != nil {
-			left++
-			a.say("NOT saved again: %s: %s", describeCutOff(x), printable(why.Error()))
-			if x.Kept != "" {
-				a.say("%s had been cleared for that, and holds again what the chosen history had there", printable(x.Kept))
-			}
+		for _, remark := range x.Remarks {
+			a.say("%s", printable(remark))
+		}
+		if why == nil {
+			saved++
 			return
 		}
-		saved++
-		switch {
-		case x.Kept == "":
-		case x.Op != "remove" && at != x.Path && at != x.To:
-			a.say("%s keeps its version, so yours is %s", printable(x.Kept), printable(at))
-		default:
-			a.say("%s: another version is kept as %s", describeCutOff(x), printable(x.Kept))
+		if left++; errors.Is(why, client.ErrHeldBack) {
+			heldBack++
 		}
-	}, a.dog.feed)
-	if a.say("Saved again: %s.", count(saved, "change")); err == nil && left > 0 {
-		err = fmt.Errorf("%s could not be saved again", count(left, "change"))
+		mayBePrivate = mayBePrivate || errors.Is(why, client.ErrMayBePrivate)
+		a.say("NOT saved again: %s: %s", describeCutOff(x), printable(why.Error()))
+	})
+	if options.DryRun {
+		a.say("Nothing has been saved. That would save again: %s.", count(saved, "change"))
+	} else {
+		a.say("Saved again: %s.", count(saved, "change"))
 	}
-	return err
+	if err != nil || left == 0 {
+		return err
+	}
+	if mayBePrivate {
+		a.say("Ask your colleagues which files they moved. Have the directories of those made private, and then give --accept-readers for the rest.")
+	}
+	if !options.SkipStuck && heldBack > 0 {
+		a.say("Mend the cause and repeat this, or give --skip-stuck to save the rest. With --dry-run too, it only says what that would do.")
+	}
+	return fmt.Errorf("%s could not be saved again", count(left, "change"))
 }

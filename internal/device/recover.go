@@ -237,6 +237,13 @@ func (d *Device) Vector() format.Vector {
 	return d.verifier.VectorCheckpoint.Vector
 }
 
+// OthersRenamed returns verify.Memory's.
+func (d *Device) OthersRenamed() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.verifier.OthersRenamed
+}
+
 // Landmarks returns some of the heads that the device has accepted, oldest first.
 func (d *Device) Landmarks() []format.Head {
 	d.mu.Lock()

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # After the backup, Bob saves /keys/k and moves /keys to /vault, which Alice makes private. After a restore, his "recover --save-again"
-# may not put the file where a newcomer reads it. Had Alice made the move, his device would have no trace of it: that is a limit.
+# may not put the file where a newcomer reads it.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 node() { "$FG" node $1 --genesis $C/genesis $C/nodes/0 $T/backup >/dev/null || exit 2; }

@@ -23,6 +23,7 @@ type Save struct {
 	Generation uint32 // in which it was submitted
 
 	Size, OthersRenamed uint64 // see position
+	IsWide              bool   // of a gap: see CutOff.afterWideGap
 }
 
 func (s *Save) isGap() bool { return len(s.Changes) == 0 }
@@ -53,16 +54,18 @@ type Move struct {
 	From, To   History
 	Amendments []format.Amendment // of To
 	Saves      []Save             // the device's latest, in the order in which they were waited for
-	// LastZoneDepth is set if To lacks amendments. It returns the depth of the zone that a path was in at the end of From.
-	LastZoneDepth func(name string) int
+	Privacy    Privacy            // of From
 }
 
 // Add lists the saves that a move cuts off, which are those after lastKept. forgotten means that gaps may hide more.
 func (l List) Add(ctx context.Context, m Move) (lastKept format.Head, forgotten bool, _ error) {
-	all, err := l.remaining()
+	all, done, err := l.open()
 	if err != nil {
 		return lastKept, false, err
 	}
+	hasRepeated := len(done.ended)+len(all.adopted) > 0
+	all.drop(done.hasEnded)
+	all.adopted = nil // the next generation uses those versions again
 	lastKept, err = lastHeld(ctx, m.To, headsOf(m.Saves))
 	if err != nil {
 		return lastKept, false, err
@@ -73,16 +76,14 @@ func (l List) Add(ctx context.Context, m Move) (lastKept format.Head, forgotten 
 	}
 	isCutOff := func(s Save) bool { return s.Head.Size > lastKept.Size }
 	gaps := openGaps(m.Saves, isCutOff)
-	repeated, err := l.log().read()
-	if err != nil {
-		return lastKept, false, err
-	}
-	if len(gaps) == 0 || len(repeated) == 0 { // or else a gap may hide the repetition of a change that has left the list
+	if len(gaps) == 0 || !hasRepeated { // or else a gap may hide the repetition of a change that has left the list
 		all.forkPoint.earlier = all.sharedWithEarlier(&previous)
 	}
 	all.add(markGaps(m.Saves, gaps, isCutOff), all.forkPoint.generation)
-	if m.LastZoneDepth != nil {
-		keepPrivate(all.list, m.LastZoneDepth)
+	for rest := all.list; len(rest) > 0; {
+		end := sort.Search(len(rest), func(i int) bool { return rest[i].madeIn > rest[0].madeIn })
+		notePrivacy(rest[:end], m.Privacy)
+		rest = rest[end:]
 	}
 	all.forgetPurged(m.From.KnownPolicy())
 	return lastKept, len(gaps) > 0, l.write(&all)
@@ -142,7 +143,7 @@ func openGaps(records []Save, isCutOff func(Save) bool) (places []int) {
 // A cutOffSave is a save that the chosen history lacks.
 type cutOffSave struct {
 	Save
-	afterGap bool // it may be the next after one that is not recorded
+	afterGap, afterWideGap bool // it may be the next after one that is not recorded
 }
 
 // markGaps returns the cut-off saves in the order in which they applied, and marks the first that may come after each gap.
@@ -162,7 +163,9 @@ func markGaps(records []Save, gaps []int, isCutOff func(Save) bool) (saves []cut
 		open := len(gaps)
 		gaps = slices.DeleteFunc(gaps, func(gap int) bool {
 			submitted := records[gap].Time // or zero, if that is not known
-			return gap < i || submitted != 0 && submitted < s.Time
+			isBefore := gap < i || submitted != 0 && submitted < s.Time
+			s.afterWideGap = s.afterWideGap || isBefore && records[gap].IsWide
+			return isBefore
 		})
 		s.afterGap = len(gaps) < open
 		saves = append(saves, s)
@@ -178,20 +181,20 @@ func (all *cutOffList) add(saves []cutOffSave, generation uint32) {
 	for _, x := range all.list {
 		listed[x.key()] = true
 	}
-	afterGap := false
+	var afterGap, afterWideGap bool
 	for _, s := range saves {
-		afterGap = afterGap || s.afterGap
+		afterGap, afterWideGap = afterGap || s.afterGap, afterWideGap || s.afterWideGap
 		for i, h := range s.Changes {
 			x := cutOff(h, s.Time)
 			x.stamp = s.First + format.Stamp(i)
 			x.generation = generation
 			x.madeIn = s.Generation
 			x.position = position{s.Size, s.OthersRenamed}
-			x.afterGap = afterGap
+			x.afterGap, x.afterWideGap = afterGap, afterWideGap
 			if h.Bare.Action == format.Check {
 				continue
 			}
-			afterGap = false
+			afterGap, afterWideGap = false, false
 			if !listed[x.key()] {
 				all.list = append(all.list, x)
 			}

@@ -6,10 +6,10 @@ import (
 	"math"
 	"path"
 	"slices"
-	"strings"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/device/plain"
 	"forkguard.dev/forkguard/internal/task"
@@ -97,27 +97,18 @@ func (b *forkPoint) precedes(version uint64, x *CutOff) bool {
 	return stamp.Counter() <= b.vector.At(stamp.Device().Slot())
 }
 
-// An ancestry follows paths back to the chosen head while cut-off changes are made again.
+// An ancestry knows what the device had when its history split.
 type ancestry struct {
 	forkPoint
-	chosen      *pastTree
-	proved      *pastTree // at the shared head
-	oldest      *pastTree // at the earlier one
-	lastMadeIn  uint32    // the latest generation in which any of the changes was saved
-	isMixed     bool      // some changes were saved once others had been cut off, and so knew nothing of them
-	renamedDirs []CutOff
-	// These two hold paths at the chosen head whose entries later changes cannot have found.
-	emptied  map[string]bool // an earlier change replaced, moved or removed it
-	replaced []string        // the device made a new directory there, so somebody had taken this one away
+	chosen    *pastTree
+	proved    *pastTree             // at the shared head
+	oldest    *pastTree             // at the earlier one
+	survivors map[format.Stamp]bool // updates of the list that the chosen history has
 }
 
-func newAncestry(c Client, all *cutOffList) ancestry {
+func newAncestry(c Client, all *cutOffList) *ancestry {
 	b := all.forkPoint
-	a := ancestry{forkPoint: b, chosen: newPastTree(c, b.size), emptied: map[string]bool{}}
-	for _, x := range all.list {
-		a.lastMadeIn = max(a.lastMadeIn, x.madeIn)
-	}
-	a.isMixed = slices.ContainsFunc(all.list, func(x CutOff) bool { return x.generation < a.lastMadeIn })
+	a := &ancestry{forkPoint: b, chosen: newPastTree(c, b.size), survivors: map[format.Stamp]bool{}}
 	a.proved = a.chosen
 	if b.shared < b.size {
 		a.proved = newPastTree(c, max(b.shared, 1))
@@ -133,30 +124,26 @@ func newAncestry(c Client, all *cutOffList) ancestry {
 type pastTree struct {
 	task.View
 	entries map[string]*plain.Entry
+	listed  map[string][]string // the paths in some directories
+	rules   *state.Policy
 	expired bool // the servers no longer have it
 }
 
 func newPastTree(c Client, size uint64) *pastTree {
-	return &pastTree{View: c.ViewAt(size), entries: map[string]*plain.Entry{}}
+	return &pastTree{View: c.ViewAt(size), entries: map[string]*plain.Entry{}, listed: map[string][]string{}}
 }
 
-func isWithin(name, dir string) bool { return name == dir || strings.HasPrefix(name, dir+"/") }
-
-// origin returns the path that an entry had before directories were renamed again.
-func (a *ancestry) origin(name string) string {
-	for _, x := range slices.Backward(a.renamedDirs) {
-		if isWithin(name, x.To) {
-			name = x.Path + name[len(x.To):]
-		} else if isWithin(name, x.Path) {
-			return "/" // it is new, and the root is never inherited
-		}
+func (t *pastTree) policy(ctx context.Context) (_ *state.Policy, err error) {
+	if t.rules == nil {
+		t.rules, err = task.PolicyOf(ctx, t)
 	}
-	return name
+	return t.rules, err
 }
 
 // entry returns what a path held, or nil if nothing is known to be there.
 func (t *pastTree) entry(ctx context.Context, name string) (*plain.Entry, error) {
-	if info, ok := t.entries[name]; ok {
+	_, isListed := t.listed[path.Dir(name)]
+	if info, ok := t.entries[name]; ok || isListed {
 		return info, nil
 	}
 	info, err := t.Stat(ctx, name)
@@ -178,74 +165,59 @@ func isNoLongerKept(err error) bool {
 	return errors.Is(err, fault.ErrExpired) || errors.Is(err, fault.ErrLostHistory)
 }
 
-// inherited returns the version that a path held when the history split, if by the
-// counters there was one and x came after it. Otherwise it returns nil.
-func (a *ancestry) inherited(ctx context.Context, name string, x *CutOff) (*plain.Entry, error) {
-	name = a.origin(name)
-	isReplaced := slices.ContainsFunc(a.replaced, func(dir string) bool { return isWithin(name, dir) })
-	if name == "/" || a.emptied[name] || isReplaced {
-		return nil, nil
-	}
-	if x.generation != a.generation {
-		return a.unchangedSinceOldest(ctx, name)
-	}
-	// A file keeps its version when a directory above it is renamed, so those count too.
-	for at := name; at != "/"; at = path.Dir(at) {
-		info, err := a.chosen.entry(ctx, at)
-		if info == nil {
-			return nil, err
-		}
-		if isOlder, err := a.isOlder(ctx, at, info, x); !isOlder {
+// entryIn is entry, if the path's directory is the same as one. That is nil for the root.
+func (t *pastTree) entryIn(ctx context.Context, dir *plain.Entry, name string) (*plain.Entry, error) {
+	if dir != nil {
+		if here, err := t.entry(ctx, path.Dir(name)); here == nil || here.ID != dir.ID {
 			return nil, err
 		}
 	}
-	// A home that was restored along with the servers uses its counters again at once.
-	if info := a.chosen.entries[name]; info.IsDir() || !info.ChangeTime.After(x.When) {
-		return info, nil
-	}
-	return nil, nil
+	return t.entry(ctx, name)
 }
 
-// isOlder is precedes for the entry at a path. No vector counts a job's version, so that must be at a head which both histories hold.
-func (a *ancestry) isOlder(ctx context.Context, name string, info *plain.Entry, x *CutOff) (bool, error) {
-	if !format.Stamp(info.Version).Device().IsJob() {
-		return a.precedes(info.Version, x), nil
+// before returns what x's history had at a path in a directory when it split, and the tree that has that. It is
+// certain only if both histories are proved to have had it. Otherwise the counters say that the device had seen it.
+func (a *ancestry) before(ctx context.Context, name string, dir *plain.Entry, x *CutOff) (_ *plain.Entry, _ *pastTree, isCertain bool, _ error) {
+	if x.generation != a.generation { // the vector of that history is gone
+		if a.earlier == 0 {
+			return nil, nil, false, nil
+		}
+		e, err := a.oldest.entryIn(ctx, dir, name)
+		return e, a.oldest, true, err
 	}
-	was, err := a.proved.entry(ctx, name)
-	return was != nil && was.Version == info.Version, err
+	proved, err := a.proved.entryIn(ctx, dir, name)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	chosen, err := a.chosen.entryIn(ctx, dir, name)
+	isSame := chosen != nil && proved != nil && chosen.ID == proved.ID && (chosen.IsDir() || chosen.Version == proved.Version)
+	switch {
+	case isSame || chosen == nil:
+	case a.survivors[updateOf(chosen.Version)]:
+		return chosen, a.chosen, !chosen.IsDir(), nil
+	// No vector counts a job's version. A home that was restored along with the servers uses its counters again at once.
+	case !format.Stamp(chosen.Version).Device().IsJob() && a.precedes(chosen.Version, x) && (chosen.IsDir() || !chosen.ChangeTime.After(x.When)):
+		return chosen, a.chosen, false, nil
+	}
+	return proved, a.proved, true, err
 }
 
-// unchangedSinceOldest is inherited for a change that an earlier recovery has listed, whose history's vector is gone.
-func (a *ancestry) unchangedSinceOldest(ctx context.Context, name string) (*plain.Entry, error) {
-	if a.earlier == 0 {
-		return nil, nil
-	}
-	was, err := a.oldest.entry(ctx, name)
-	if was == nil {
-		return nil, err
-	}
-	info, err := a.chosen.entry(ctx, name)
-	if info == nil || info.Version != was.Version || info.Links != was.Links {
-		return nil, err
-	}
-	return info, nil
+// followsOthers reports whether another device may have changed names or saved a large file before x, on the history that was cut off.
+func (a *ancestry) followsOthers(x *CutOff) bool {
+	return x.position == (position{}) || x.othersRenamed > a.sharedWith(x)
 }
 
-// isCertain reports whether the version that inherited has returned for a path was
-// there at a head of the device's own history too, and x may do away with it.
-func (a *ancestry) isCertain(ctx context.Context, name string, x *CutOff) (bool, error) {
-	if a.lastMadeIn > x.generation { // changes that were saved once x had been cut off may need that version
-		return false, nil
+// mayHaveChangedNames reports whether anything that the list lacks may have done so between two changes. Nil stands for the split.
+func (a *ancestry) mayHaveChangedNames(earlier, x *CutOff) bool {
+	if earlier == nil {
+		return a.followsOthers(x) || x.gaps > 0
 	}
-	name = a.origin(name)
-	info, err := a.proved.entry(ctx, name)
-	return info != nil && info.Version == a.chosen.entries[name].Version, err
+	return earlier.update != x.update && (x.gaps > earlier.gaps || a.followsOthers(x) && earlier.size <= x.othersRenamed)
 }
 
-// survived reports whether the chosen history holds x after all. A save counts as cut off if
-// the head that acknowledged it was, and that head may be a little later than the save.
+// survived reports whether the chosen history has the version that x wrote.
 func (a *ancestry) survived(ctx context.Context, x *CutOff) (bool, error) {
-	if x.generation != a.generation {
+	if x.generation != a.generation || x.size > a.size {
 		return false, nil
 	}
 	info, err := a.chosen.entry(ctx, x.target())
@@ -256,29 +228,33 @@ func (a *ancestry) survived(ctx context.Context, x *CutOff) (bool, error) {
 	return x.Op != "write" || info.Ref.Root == x.change.Ref.Root, nil
 }
 
-// preload reads a directory's entries at once, for inherited and isCertain to find.
-func (a *ancestry) preload(ctx context.Context, dir string) error {
+// namesIn returns the paths that a directory may have had in it when the history split.
+func (a *ancestry) namesIn(ctx context.Context, dir string) (names []string, _ error) {
 	for _, tree := range slices.Compact([]*pastTree{a.chosen, a.proved, a.oldest}) {
-		if err := tree.preload(ctx, dir); err != nil {
-			return err
+		if err := tree.list(ctx, dir); err != nil {
+			return nil, err
 		}
+		names = append(names, tree.listed[dir]...)
 	}
-	return nil
+	return names, nil
 }
 
-func (t *pastTree) preload(ctx context.Context, dir string) error {
+func (t *pastTree) list(ctx context.Context, dir string) error {
 	info, err := t.entry(ctx, dir)
-	if info == nil || !info.IsDir() {
+	if _, isListed := t.listed[dir]; isListed || info == nil || !info.IsDir() {
 		return err
 	}
+	var names []string
 	for child, err := range t.List(ctx, dir) {
-		if isNoLongerKept(err) { // as entry will find for each
+		if isNoLongerKept(err) || errors.Is(err, fault.ErrPermission) || errors.Is(err, fault.ErrUnprotected) { // as entry will find for each
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		t.entries[path.Join(dir, child.Name)] = &child
+		names = append(names, path.Join(dir, child.Name))
+		t.entries[names[len(names)-1]] = &child
 	}
+	t.listed[dir] = names
 	return nil
 }

@@ -28,15 +28,20 @@ type CutOff struct {
 	generation uint32       // of the history that it was cut off from
 	madeIn     uint32       // the generation in which it was saved, which may be earlier
 	afterGap   bool         // changes that are not recorded may have come just before it
-	sequel     sequel       // is not stored
-	isGone     bool         // its contents cannot be had; nor is this
-	makesWay   bool         // it moves a file from where lost contents are to come; nor is this
-	reserve    reserve      // for a name that it removes and a later change fills; nor is this
-	fills      string       // its target, or where that is renamed to next; nor is this
 	position
+	// afterWideGap says that those may be many, or have been confirmed. Otherwise they were in flight when a program ended or gave up.
+	afterWideGap bool
+	needs        []string // the private directories that its entry was last inside of
+	mayBePrivate bool     // see Privacy.MayHaveMoved
 
-	// untilRefilled counts the later changes up to the last that fills a name which it clears. It is found only if there are quotas.
-	untilRefilled int
+	// The rest is found by each run.
+	update, gaps int  // the number of its update, and how many gaps came before it, in its strand
+	isIdle       bool // it asked for a directory that was there
+	isGone       bool // its contents cannot be read
+	isPurged     bool
+	isHidden     bool // its contents may be private, and are not needed
+	standIn      *standIn
+	uploaded     *plain.Change
 }
 
 // A changeKey names a cut-off change. A device uses its counters again in each generation.
@@ -46,6 +51,8 @@ type changeKey struct {
 }
 
 func (x *CutOff) key() changeKey { return changeKey{x.generation, x.stamp} }
+
+func (x *CutOff) updateKey() changeKey { return changeKey{x.generation, updateOf(uint64(x.stamp))} }
 
 func cutOff(h plain.Change, when int64) CutOff {
 	x := CutOff{Op: h.Op, Path: path.Clean(h.Path), When: time.Unix(0, when), change: h}
@@ -62,6 +69,8 @@ func (x *CutOff) target() string { return cmp.Or(x.To, x.Path) }
 type cutOffList struct {
 	forkPoint forkPoint // of the latest recovery
 	list      []CutOff
+	adopted   []adoption
+	isOld     bool // an earlier release has written it, and its log
 }
 
 func (all *cutOffList) Code(c *codec.Coder) {
@@ -81,6 +90,15 @@ func (all *cutOffList) Code(c *codec.Coder) {
 			all.list[i].position.code(c)
 		}
 	}
+	if all.isOld = !c.More(len(all.list) > 0); all.isOld {
+		return
+	}
+	for i := range all.list {
+		x := &all.list[i]
+		c.Flags(&x.afterWideGap, &x.mayBePrivate)
+		codec.Each(c, &x.needs, math.MaxInt32, func(c *codec.Coder, dir *string) { c.String(dir, maxPath) })
+	}
+	codec.List(c, &all.adopted, math.MaxInt32)
 }
 
 func (all *cutOffList) codeFirstLayout(c *codec.Coder) {
@@ -105,7 +123,7 @@ func (all *cutOffList) decode(data []byte) bool {
 	if codec.Decode(data, all) == nil {
 		return true
 	}
-	*all = cutOffList{}
+	*all = cutOffList{isOld: true}
 	return codec.Decode(data, codec.Func(all.codeFirstLayout)) == nil
 }
 
@@ -125,22 +143,35 @@ func (l List) Remaining() ([]CutOff, error) {
 func (l List) Forget() error { return fault.At("forget", "cut-off saves", l.write(new(cutOffList))) }
 
 func (l List) remaining() (cutOffList, error) {
-	all, err := l.read()
-	if err != nil {
-		return cutOffList{}, err
+	all, done, err := l.open()
+	if err == nil {
+		all.drop(done.hasEnded)
 	}
-	steps, err := l.log().read()
-	remaining := cutOffList{forkPoint: all.forkPoint}
+	return all, err
+}
+
+// open returns the list, and how far SaveAgain has come with it.
+func (l List) open() (all cutOffList, done *progress, err error) {
+	if all, err = l.read(); err == nil && all.isOld {
+		err = all.upgrade(l.log(&all))
+	}
+	if err == nil {
+		done, err = l.log(&all).read()
+	}
+	return all, done, fault.At("read", "cut-off saves", err)
+}
+
+// drop takes some changes out of the list. The next one that stays comes after their gaps.
+func (all *cutOffList) drop(isDone func(*CutOff) bool) {
+	var kept []CutOff
 	afterGap := false
 	for _, x := range all.list {
-		afterGap = afterGap || x.afterGap
-		if !steps[x.key()].done {
-			x.afterGap = afterGap
-			afterGap = false
-			remaining.list = append(remaining.list, x)
+		if afterGap = afterGap || x.afterGap; !isDone(&x) {
+			x.afterGap, afterGap = afterGap, false
+			kept = append(kept, x)
 		}
 	}
-	return remaining, fault.At("read", "cut-off saves", err)
+	all.list = kept
 }
 
 func (l List) read() (all cutOffList, err error) {
@@ -153,7 +184,7 @@ func (l List) read() (all cutOffList, err error) {
 			err = fault.Because(fault.ErrBrokenHome, "%s is damaged", l.File)
 		}
 	}
-	return all, fault.At("read", "cut-off saves", err)
+	return all, err
 }
 
 // write replaces the list with one of which nothing has been saved again.
@@ -161,5 +192,5 @@ func (l List) write(all *cutOffList) error {
 	if err := durable.WriteFile(l.File, l.Box.Seal(nil, nil, codec.Encode(all), nil)); err != nil {
 		return err
 	}
-	return l.log().ring.Clear()
+	return l.log(all).ring.Clear()
 }

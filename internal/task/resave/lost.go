@@ -3,84 +3,104 @@ package resave
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"path"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
-	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/device/plain"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
-// Programs replace a file in several saves: they empty or remove it, and then write or move the new contents there.
-// So SaveAgain looks ahead. It takes nothing from a path whose new contents cannot follow.
+var errGone = errors.New("its contents are neither on this device nor on the servers")
 
-// A sequel says what the changes after one do to its target.
-type sequel uint8
+// isWithheld reports whether the contents of a write cannot be saved again.
+func (x *CutOff) isWithheld() bool {
+	return x.isGone && x.standIn == nil || x.isPurged || x.isHidden
+}
 
-const (
-	anySequel    sequel = iota
-	rewritten           // the next one to name it writes it
-	lostContents        // one puts contents there that can no longer be had
-)
+// parallelLooks is how many files are looked for at once, as each can take absentPatience.
+const parallelLooks = 16
 
-// findSequels sets the sequel of each change. earlier are the steps of earlier runs.
-func (r *resaver) findSequels(ctx context.Context, list []CutOff, earlier map[changeKey]step) error {
-	var holdsLost pathSet
-	losses := make([][]string, len(list)) // where each change puts lost contents
-	for i := range list {
-		x := &list[i]
-		if x.To != "" {
-			losses[i] = holdsLost.moved(x.Path, x.To)
-		} else if !earlier[x.key()].done {
-			isGone, err := r.isGone(ctx, &x.change)
-			if err != nil {
-				return fault.At(x.Op, x.Path, err)
-			}
-			x.isGone = isGone
-			if isGone {
-				losses[i] = []string{x.Path}
-			}
+// surveyContents finds the writes whose contents are gone. One is stuck if the device had them in the end, and no file stands in for them.
+func (s *strand) surveyContents(ctx context.Context, notes *timeline, final map[*CutOff]finalFile) error {
+	looks, looking := errgroup.WithContext(ctx)
+	looks.SetLimit(parallelLooks)
+	var reporting sync.Mutex
+	for x := range notes.ends {
+		if h := &x.change; h.Ref.Levels > 0 && h.Block == nil && !x.isPurged {
+			looks.Go(func() (err error) {
+				x.isGone, err = s.isGone(looking, h)
+				reporting.Lock()
+				defer reporting.Unlock()
+				s.Progress()
+				return err
+			})
 		}
-		if x.Op != "setattr" && x.Op != "link" {
-			delete(holdsLost.files, x.Path)
-			delete(holdsLost.files, x.target())
-		}
-		holdsLost.add(losses[i])
 	}
-
-	var awaitsLost pathSet
-	isWrittenNext := map[string]bool{}
-	for i := range slices.Backward(list) {
-		x := &list[i]
-		switch {
-		case awaitsLost.files[x.target()]:
-			x.sequel = lostContents
-		case isWrittenNext[x.target()]:
-			x.sequel = rewritten
+	if err := looks.Wait(); err != nil {
+		return err
+	}
+	for x := range s.changes {
+		switch end := notes.ends[x]; {
+		case !x.isGone:
+		case end != never:
+			s.stretches = append(s.stretches, stretch{x.update, end, incomplete})
+		default:
+			file := final[x]
+			slices.Sort(file.paths)
+			paths := append(file.paths, x.Path)
+			if err := s.findStandIn(ctx, x, file.node, paths); err != nil {
+				return err
+			}
+			if x.standIn == nil {
+				s.updates[x.update].stick(x, fmt.Errorf("%w: save your own copy as %s, and repeat this", errGone, paths[0]))
+			}
 		}
-		if x.To != "" {
-			x.makesWay = x.Op == "rename" && len(awaitsLost.moved(x.Path, x.To)) > 0
-			awaitsLost.add(awaitsLost.moved(x.To, x.Path))
-		}
-		if x.To != "" || x.Op == "remove" { // which may be of a directory above
-			isWrittenNext = map[string]bool{}
-		}
-		awaitsLost.add(losses[i])
-		isWrittenNext[x.Path] = x.Op == "write"
 	}
 	return nil
 }
 
-// isGone reports whether a change writes contents that cannot be read any more.
-func (r *resaver) isGone(ctx context.Context, h *plain.Change) (bool, error) {
-	if h.Ref.Levels == 0 || h.Block != nil || isPurged(h) {
-		return isPurged(h), nil
+// findStandIn looks for a file that somebody has saved since at one of the paths of lost contents. n may be nil.
+func (s *strand) findStandIn(ctx context.Context, x *CutOff, n *node, paths []string) error {
+	for _, name := range paths {
+		now, err := s.Fresh().Stat(ctx, name)
+		if endsRun(ctx, err) {
+			return err
+		}
+		if err != nil || !now.Mode.IsRegular() || isSavedAgain(&now) || s.progress.hasSaved(updateOf(now.Version)) {
+			continue
+		}
+		chosen, err := s.past.chosen.entry(ctx, name)
+		if err != nil {
+			return err
+		}
+		// A rename or a change of mode makes a new version of old contents.
+		isOld := chosen != nil && chosen.Ref == now.Ref || n != nil && n.base != nil && n.base.Ref == now.Ref
+		if s.past.chosen.expired {
+			isOld = !now.ChangeTime.After(x.When)
+		}
+		if !isOld {
+			x.standIn = &standIn{name, now}
+			return nil
+		}
 	}
-	defer r.progress()
+	return nil
+}
+
+// A standIn is a newer file that takes the place of lost contents.
+type standIn struct {
+	path string
+	plain.Entry
+}
+
+// isGone reports whether the contents of a change cannot be read any more.
+func (r *run) isGone(ctx context.Context, h *plain.Change) (bool, error) {
 	absent, err := r.Missing(ctx, []format.Hash{h.Ref.Root})
 	if err != nil {
 		return false, err
@@ -94,7 +114,7 @@ func (r *resaver) isGone(ctx context.Context, h *plain.Change) (bool, error) {
 		out = postponer{silence}
 	}
 	err = r.Download(reading, h, out)
-	if ctx.Err() != nil || reading.Err() == nil && !errors.Is(err, blockrpc.ErrMissing) && endsRepeating(err) {
+	if ctx.Err() != nil || reading.Err() == nil && !errors.Is(err, blockrpc.ErrMissing) && endsRun(ctx, err) {
 		return false, errors.Join(err, ctx.Err())
 	}
 	return err != nil, nil
@@ -111,6 +131,31 @@ func (p postponer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// uploadAgain gives h the contents of a write. It reads them from wherever they still are, and stores them under today's keys.
+func (r *run) uploadAgain(ctx context.Context, x *CutOff, h *plain.Change) error {
+	if x.uploaded == nil || x.uploaded.Path != h.Path {
+		in, out := io.Pipe()
+		defer in.Close()
+		go func() {
+			err := r.Download(ctx, &x.change, out)
+			if errors.Is(err, blockrpc.ErrMissing) {
+				err = errGone
+			}
+			out.CloseWithError(err)
+		}()
+		uploaded := &plain.Change{Path: h.Path}
+		if err := r.Upload(ctx, uploaded, in); errors.Is(err, errGone) {
+			return errGone
+		} else if err != nil {
+			return err
+		}
+		x.uploaded = uploaded
+		r.Progress()
+	}
+	h.Ref, h.Block, h.IsUploaded = x.uploaded.Ref, x.uploaded.Block, true
+	return nil
+}
+
 // forgetPurged takes out of the list the contents that a policy has purged, and their keys.
 func (all *cutOffList) forgetPurged(p *state.Policy) {
 	for i := range all.list {
@@ -123,53 +168,7 @@ func (all *cutOffList) forgetPurged(p *state.Policy) {
 	}
 }
 
-// isPurged reports whether forgetPurged has taken a change's contents.
-func isPurged(h *plain.Change) bool {
+// hasLostKey reports whether forgetPurged has taken a change's contents.
+func hasLostKey(h *plain.Change) bool {
 	return h.Ref.Levels > 0 && h.Ref.Root == format.Hash{}
-}
-
-// onlyClears reports whether x leaves no contents at its path.
-func (x *CutOff) onlyClears() bool {
-	return x.Op == "remove" || x.Op == "write" && x.change.Size() == 0
-}
-
-// beginsRewrite reports whether x empties a file that its next change fills. That one may yet be refused, and does not need x.
-func (x *CutOff) beginsRewrite() bool {
-	h := &x.change.Bare
-	setsAttributes := h.Fields&^(format.FieldMtime|format.FieldCtime) != 0
-	return x.sequel == rewritten && x.Op == "write" && x.onlyClears() && h.If != format.IfAbsent && !setsAttributes
-}
-
-// A pathSet holds the paths of files. The zero value is empty.
-type pathSet struct {
-	files   map[string]bool
-	parents map[string]bool // of all that it has ever held
-}
-
-func (s *pathSet) add(names []string) {
-	if s.files == nil {
-		s.files, s.parents = map[string]bool{}, map[string]bool{}
-	}
-	for _, name := range names {
-		s.files[name] = true
-		for dir := path.Dir(name); !s.parents[dir]; dir = path.Dir(dir) {
-			s.parents[dir] = true
-		}
-	}
-}
-
-// moved returns the paths that the files at or below from have after a rename.
-func (s *pathSet) moved(from, to string) (names []string) {
-	if s.files[from] {
-		return []string{to}
-	}
-	if !s.parents[from] {
-		return nil
-	}
-	for name := range s.files {
-		if isWithin(name, from) {
-			names = append(names, to+name[len(from):])
-		}
-	}
-	return names
 }

@@ -1,7 +1,12 @@
 // Package resave lists the saves that a recovery has cut off, and makes them again on the history that was chosen.
 //
-// It replaces or removes only its own versions, and those that it can prove to be from before the history split.
-// It puts nothing where more people can read it than could before. Each step is logged first, so a killed run can go on.
+// It plays them in memory on the tree from before the split (tree.go), chooses how far to go (choice.go), and merges
+// the resulting state into the present tree (merge.go), in one update if that can be. These hold:
+//
+//   - What it leaves under the files' own names is a state that the device had, but for colleagues' work, which stays.
+//   - It replaces or removes only its own versions, and those that it can prove to be from before the split.
+//   - It puts nothing where more people can read it than last could.
+//   - Each update is logged first, so a killed run can go on.
 package resave
 
 import (
@@ -20,7 +25,6 @@ type Client interface {
 	task.Client
 	// Seal returns once no earlier update of this device can still apply.
 	Seal(ctx context.Context) error
-	MayWrite(ctx context.Context, name string) error
 	// Missing returns the blocks that the servers do not hold safely.
 	Missing(ctx context.Context, blocks []format.Hash) ([]format.Hash, error)
 	// Download writes out the contents of a change, and Upload gives it new ones.
@@ -28,55 +32,67 @@ type Client interface {
 	Upload(ctx context.Context, h *plain.Change, r io.Reader) error
 }
 
-// SaveAgain is client.Client.SaveAgainWithProgress. kept is where a version that the change would have replaced is now.
-func (l List) SaveAgain(ctx context.Context, c Client, progress func(), report func(x *CutOff, at, kept string, left error)) error {
-	all, err := l.read()
-	if err != nil {
+// Options has those of client.SaveAgainOptions, and more.
+type Options struct {
+	SkipStuck, AcceptReaders, DryRun bool
+	Progress                         func()
+	Report                           func(*CutOff, Outcome)
+	// Batch is about how many changes are merged at a time. Zero leaves room in an update for a second change with each.
+	Batch int
+}
+
+// An Outcome says what has become of a change.
+type Outcome struct {
+	At, Kept string   // where it went, and where a version is that it would have replaced or removed
+	Remarks  []string // for the user, on all that is not as the device had it
+	Left     error    // why it stays in the list
+}
+
+// SaveAgain is client.Client.SaveAgainWith.
+func (l List) SaveAgain(ctx context.Context, c Client, o Options) error {
+	all, done, err := l.open()
+	if err != nil || len(all.list) == 0 {
 		return err
 	}
-	log := l.log()
-	defer log.close()
-	r := newResaver(c, &all, log, progress)
-	earlier, err := log.read()
-	if err != nil {
-		return fault.At("read", "cut-off saves", err)
-	}
-	for _, x := range all.list {
-		last := earlier[x.key()]
-		if last.done && last.effect == movedDir {
-			r.movesAhead = append(r.movesAhead, x)
+	if all.isOld && !o.DryRun { // so that no earlier release goes on from a log that it cannot read
+		if err := l.write(&all); err != nil {
+			return fault.At("write", "cut-off saves", err)
 		}
-		if last.done && last.version != 0 {
-			r.updatesAhead[updateOf(last.version)] = true
-		}
 	}
-	if err := r.findSequels(ctx, all.list, earlier); err != nil {
-		return err
+	if o.Batch == 0 {
+		o.Batch = format.MaxChanges / 2
 	}
-	if err := r.findReserves(ctx, all.list, earlier); err != nil {
-		return err
+	r := &run{Client: c, Options: o, past: newAncestry(c, &all), log: l.log(&all), progress: done, adopted: all.adopted}
+	if err := r.settle(ctx); err != nil {
+		return fault.At("settle", "cut-off saves", errors.Join(err, fault.ErrMayApply))
 	}
-	anyLeft := false
-	for list := all.list; len(list) > 0; {
-		results, err := r.takeNext(ctx, list, earlier)
+	isAnyLeft := false
+	for _, updates := range strandsOf(all.list) {
+		s := &strand{run: r, updates: updates, keys: map[changeKey]bool{}}
+		left, err := s.saveAgain(ctx)
 		if err != nil {
-			return fault.At(list[0].Op, list[0].Path, errors.Join(err, ctx.Err()))
+			return fault.At("save again", "", errors.Join(err, ctx.Err()))
 		}
-		for i, res := range results {
-			if !res.isOld {
-				anyLeft = anyLeft || res.left != nil
-				report(&list[i], res.at, res.kept, res.left)
-			}
-		}
-		list = list[len(results):]
+		isAnyLeft = isAnyLeft || left
 	}
-	if anyLeft {
+	if isAnyLeft || o.DryRun {
 		return nil
 	}
 	return l.Forget()
 }
 
-// endsRepeating reports whether an error is more than a reason to leave one change.
-func endsRepeating(err error) bool {
-	return errors.Is(err, fault.ErrTampering) || errors.Is(err, fault.ErrNoAnswer) || errors.Is(err, fault.ErrMayApply) || errors.Is(err, errUnlogged)
+// A run is one call of SaveAgain.
+type run struct {
+	Client
+	Options
+	past     *ancestry
+	log      repeatLog
+	progress *progress
+	adopted  []adoption
+}
+
+// endsRun reports whether an error is more than a reason to leave some changes.
+func endsRun(ctx context.Context, err error) bool {
+	return err != nil && ctx.Err() != nil || errors.Is(err, fault.ErrTampering) || errors.Is(err, fault.ErrNoAnswer) ||
+		errors.Is(err, fault.ErrMayApply) || errors.Is(err, errUnlogged)
 }
