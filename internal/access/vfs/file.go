@@ -48,6 +48,11 @@ func (f *FS) Open(in *OpenRequest, out *Opened) syscall.Errno {
 	}
 	return serve(forOpen, &in.Request, func(ctx context.Context, n *node) error {
 		want := wanted(in.Flags)
+		done, err := f.editor.fixOffsets(ctx, n, in.Flags)
+		defer done()
+		if err != nil {
+			return err
+		}
 		f.mu.Lock()
 		began := f.table.serial
 		f.mu.Unlock()
@@ -319,6 +324,8 @@ func (f *FS) Write(in *WriteRequest, data []byte) (uint32, syscall.Errno) {
 	})
 	if !mapped {
 		f.pages.noteWrite(in, status)
+	} else if n := f.table.node(in.Node); n != nil && status != 0 {
+		f.versions.keepPages(n, data, int64(in.Offset))
 	}
 	if cached && status != 0 {
 		f.pages.dropFailedWrite(in)
@@ -646,12 +653,16 @@ func (f *FS) Release(in *HandleRequest) {
 		f.table.removeHandle(n, in.Handle)
 		n.kernelSize.emptiers = deleteItem(n.kernelSize.emptiers, in.Handle)
 		delete(n.dropped, in.Handle)
-		save := (n.writers == 0 || unmapped) && !n.refused
+		isLast := n.writers == 0
+		save := (isLast || unmapped) && !n.refused
 		f.mu.Unlock()
 		if save {
 			if err := f.saver.save(f.life, n); err != nil {
 				f.saver.keepOrphan(n, err)
 			}
+		}
+		if isLast {
+			f.versions.finishCopy(n)
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
