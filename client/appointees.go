@@ -88,10 +88,31 @@ func (c *Client) dismiss(ctx context.Context, op string, x dismissal, edit func(
 		return nil
 	}
 	err := c.amendOrSplit(ctx, op, x.user, whole)
-	if err != nil || len(left) == 0 {
+	if err != nil {
 		return err
 	}
+	if len(left) == 0 {
+		return c.hideNamesFromDismissed(ctx, op, x.user)
+	}
 	return fail(op, x.user, fmt.Errorf("%w: %s", ErrAppointees, strings.Join(left, ", ")))
+}
+
+// maxRetagsOfDismissal bounds the time that a thief can add to his revocation by making zones, as each takes an amendment.
+const maxRetagsOfDismissal = 100
+
+// hideNamesFromDismissed follows a dismissal, unless that was of this device.
+func (c *Client) hideNamesFromDismissed(ctx context.Context, op, user string) error {
+	p, due := c.device.KnownPolicy(), 0
+	for i := 0; i < len(p.Rules) && due <= maxRetagsOfDismissal; i++ {
+		if needsRetag(p, &p.Rules[i]) {
+			due++
+		}
+	}
+	if due > maxRetagsOfDismissal || due > 0 && !isAdministrator(p, c.key.Public()) {
+		c.log.Warn(`former readers can still test guesses of new names, until an administrator runs "forkguard rekey"`)
+		return nil
+	}
+	return c.hideNewNames(ctx, op, user, format.Path{})
 }
 
 // Appointees lists the devices that some devices of a user have enrolled and the administrators

@@ -84,10 +84,10 @@ func (p *position) code(c *codec.Coder) {
 
 func (s *save) isGap() bool { return len(s.changes) == 0 }
 
-// killedGap stands for the saves that were under way when a process was killed.
-func killedGap() *save { return &save{first: 1} }
+// narrowGap stands for the saves that were under way when a process was killed, or for those of a copy, which counts as a colleague.
+func narrowGap() *save { return &save{first: 1} }
 
-// isWideGap reports whether a gap may hide saves that were confirmed.
+// isWideGap reports whether a gap may hide saves that this device has confirmed.
 func (s *save) isWideGap() bool { return s.isGap() && s.time == 0 && s.first == 0 }
 
 func (s *save) Code(c *codec.Coder) {
@@ -129,7 +129,7 @@ func (d *recentWrites) mark() error {
 		return nil
 	}
 	if left, err := os.ReadFile(d.marker); err == nil && len(left) > 0 && string(left) == bootID() {
-		d.owedGap = cmp.Or(d.owedGap, killedGap())
+		d.owedGap = cmp.Or(d.owedGap, narrowGap())
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		d.owedGap = new(save)
 	}
@@ -158,6 +158,16 @@ func (d *recentWrites) finish(submitted int64, told error) {
 	if errors.Is(told, ErrMayApply) {
 		d.record(&save{time: submitted})
 	}
+}
+
+// noteCopy records a gap for the saves of another copy of the home, such as the one that a backup has replaced.
+func (d *recentWrites) noteCopy() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.mark(); err != nil {
+		d.log.Warn("cannot mark the record of saves as in use", "error", err)
+	}
+	d.record(narrowGap())
 }
 
 // add does not fail a save: the servers have it.

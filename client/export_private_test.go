@@ -73,3 +73,14 @@ func (r *Root) AddKeyWithoutThePast(ctx context.Context, key RootKey) error {
 		return err
 	})
 }
+
+// BeginRevocation is a revocation in parts that is killed after the first.
+func (c *Client) BeginRevocation(ctx context.Context, user string) error {
+	_, err := c.dismissPart(ctx, "revoke", user, func(d *draft) error {
+		for i := range d.Devices {
+			d.Devices[i].Revoked = d.Devices[i].Revoked || d.Devices[i].User == d.users[user]
+		}
+		return nil
+	}, false)
+	return err
+}

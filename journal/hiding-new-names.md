@@ -29,5 +29,5 @@ The list is brought up to date from the directories that have changed, and is se
 **What remains.**
 
 - A zone that does not pause for a few round trips within ten seconds, or has over 131,072 new names, keeps its tags, with a warning. An exclusive lease would give the pause, but nodes refuse one where others write.
-- `revoke` and `user admin NAME no` make no list, since they may touch every zone and must be quick. Honest servers show a revoked device nothing. Repeating `rule set` for a directory makes one.
+- `revoke` and `user admin NAME no` first made no list, since they must be quick. They [now do](bugs/a-leaver-could-test-guesses-of-new-names.md), once the rights are gone.
 - A new entry with a name that the zone already had somewhere has that name's tag, as it always did.

@@ -46,6 +46,9 @@ func newStatus(a *app) *cobra.Command {
 				if s.LacksCharter {
 					fields = append(fields, field{"root_keys", noRootKeys})
 				}
+				if c.HasUnfinishedKeyChange() {
+					fields = append(fields, field{"keys", "a revocation or a private directory is unfinished: an administrator must repeat that command, or run 'forkguard rekey'"})
+				}
 				if kept := writeback.Unsaved(home); len(kept) > 0 {
 					fields = append(fields, field{"unsaved_changes", strings.Join(kept, " ")})
 				}

@@ -34,6 +34,9 @@ func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, late
 		pl.warnedOfCopy = true
 		pl.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
 	}
+	if !pl.isJob() && !isEnrolment(latest) && pl.config.OnCopy != nil {
+		pl.config.OnCopy()
+	}
 	pl.adjustYield(latest)
 	pl.supersededAt.Store(pl.verifier.Size())
 	pl.leaser.counterLostAt = time.Now()

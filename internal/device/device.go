@@ -71,8 +71,10 @@ type Config struct {
 	Activity *meter.Activity // is told when slow work advances, unless it is nil
 	Stats    *meter.Stats    // to add to; the default is one of its own
 	OnAlarm  func(*Alarm)
-	Logger   *slog.Logger
-	Clock    func() time.Time // the calendar; the default is time.Now
+	// OnCopy, unless nil, is called when another copy of the home turns out to have signed updates. It must not call the device.
+	OnCopy func()
+	Logger *slog.Logger
+	Clock  func() time.Time // the calendar; the default is time.Now
 }
 
 // A Device is safe for concurrent use. Its methods are what other packages may ask of the parts.

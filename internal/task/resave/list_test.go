@@ -2,6 +2,7 @@ package resave
 
 import (
 	"encoding/hex"
+	"errors"
 	"path/filepath"
 	"testing"
 
@@ -53,5 +54,38 @@ func TestTheFirstLayoutOfTheListIsStillRead(t *testing.T) {
 	}
 	if x := all.list[1]; x.Op != "remove" || x.Path != "/c" || x.key() != (changeKey{2, format.NewStamp(1, 5, 1)}) || x.afterGap {
 		t.Errorf("its last change is %+v", x)
+	}
+}
+
+// 250a4590 wrote these for "write /j; mv /a /b; rm /j", of which it had made the first, and the second in a span.
+var (
+	listOf250a4590  = "0200090302057772697465022f6a000000000008a403000000000000000000000000000080a0818080800402040672656e616d65022f61022f62050000000000000000000080c0818080800402060672656d6f7665022f6a0007000000000000000080e081808080040200000000000007000a000b000c00"
+	stepsOf250a4590 = []string{"0280a08180808004022f6a00014d0000010000", "0280c08180808004000000000000010000020280c08180808004022f6200004e00000100000280e08180808004000000000000000000"}
+)
+
+func TestAListThatAnEarlierReleaseHasBegunGoesOn(t *testing.T) {
+	l := List{File: filepath.Join(t.TempDir(), "cut-off"), Box: secret.DeviceAEAD(format.NewPrivateKey([32]byte{}))}
+	sealed := func(text string) []byte {
+		encoded, _ := hex.DecodeString(text)
+		return l.Box.Seal(nil, nil, encoded, nil)
+	}
+	err := durable.WriteFile(l.File, sealed(listOf250a4590))
+	for _, s := range stepsOf250a4590 {
+		err = errors.Join(err, l.log(new(cutOffList)).ring.Add(sealed(s)))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, isOld := range []bool{true, false} {
+		all, err := l.remaining()
+		if err != nil || all.isOld != isOld || len(all.list) != 1 || all.list[0].Op != "remove" || all.list[0].size != 12 {
+			t.Fatalf("the list is %+v: %v", all, err)
+		}
+		if len(all.adopted) != 2 || all.adopted[0] != (adoption{77, changeKey{2, format.NewStamp(1, 5, 0)}}) || all.adopted[1].version != 78 {
+			t.Errorf("it has adopted %+v", all.adopted)
+		}
+		if err := l.write(&all); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -66,14 +66,22 @@ func (s *strand) surveyContents(ctx context.Context, notes *timeline, final map[
 	return nil
 }
 
-// findStandIn looks for a file that somebody has saved since at one of the paths of lost contents. n may be nil.
+// findStandIn looks for a file that somebody has saved since at one of the last paths of lost contents.
+// The final path is the one that they were written at. If they have left it, only this device's save counts there. n may be nil.
 func (s *strand) findStandIn(ctx context.Context, x *CutOff, n *node, paths []string) error {
-	for _, name := range paths {
+	_, me, err := s.Device().Policy(ctx)
+	if err != nil {
+		return err
+	}
+	for i, name := range paths {
 		now, err := s.Fresh().Stat(ctx, name)
 		if endsRun(ctx, err) {
 			return err
 		}
 		if err != nil || !now.Mode.IsRegular() || isSavedAgain(&now) || s.progress.hasSaved(updateOf(now.Version)) {
+			continue
+		}
+		if hasMovedOn := i > 0 && i == len(paths)-1; hasMovedOn && format.Stamp(now.Version).Device() != me {
 			continue
 		}
 		chosen, err := s.past.chosen.entry(ctx, name)

@@ -200,7 +200,9 @@ func (s *strand) saveBatches(ctx context.Context) error {
 				blamed = batch[0].changes[0]
 			}
 			s.updates[blamed.update].stick(blamed, err)
-			pending, limit, conflicts = s.choose(), s.Batch, 0
+			if pending, conflicts = s.choose(), 0; s.DryRun {
+				limit = s.Batch
+			}
 		}
 	}
 	return nil

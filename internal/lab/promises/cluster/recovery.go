@@ -35,9 +35,10 @@ const (
 
 type round struct {
 	*run
-	cluster    string
-	authors    []*author
-	lastPolicy policyListing // before anything was cut off
+	cluster     string
+	authors     []*author
+	programmers []*programmer
+	lastPolicy  policyListing // before anything was cut off
 }
 
 func recordRecovery(o options, dir string, length time.Duration) {
@@ -71,6 +72,10 @@ func (r *round) play(name string) {
 		r.authors = append(r.authors, a)
 		users = append(users, a.name)
 	}
+	r.programmers = []*programmer{newProgrammer(r.run, "small-db", 100), newProgrammer(r.run, "large-db", 30_000)}
+	for _, p := range r.programmers {
+		users = append(users, p.name)
+	}
 	mustRun(r.program, "dev", "up", r.cluster, "--users", strings.Join(users, ","), fmt.Sprint("--hostile=", name == "fork"))
 	check(os.Symlink("cluster/users", r.path("users")))
 	check(os.Symlink("cluster/root-key", r.path("root-key")))
@@ -80,6 +85,9 @@ func (r *round) play(name string) {
 		a.setUp()
 	}
 	r.allAtWork((*author).furnish)
+	for _, p := range r.programmers {
+		p.furnish()
+	}
 
 	cutOffs[name](r)
 
@@ -94,12 +102,25 @@ func (r *round) play(name string) {
 		a.overtaken = a.fetch(colleague)
 	}
 	r.allAtWork((*author).saveAgain)
+	for _, p := range r.programmers {
+		p.saveAgainAndJudge()
+	}
 	for _, a := range r.authors {
 		a.judgeRecovered(a.fetch(colleague))
 		r.demand(ruleNotes, a.name, r.as(a.name, r.as(colleague, "", "note").out, "compare", "-").err())
 	}
 	r.demand(ruleAudit, "audit", r.admin("audit").err())
 	r.demand(ruleAudit, "check", r.admin("check").err())
+}
+
+// work has the programmers work beside the authors.
+func (r *round) work() {
+	var programming sync.WaitGroup
+	for _, p := range r.programmers {
+		programming.Go(p.work)
+	}
+	r.allAtWork((*author).work)
+	programming.Wait()
 }
 
 // allAtWork has all authors do something at once, while one node after another fails.
@@ -132,9 +153,12 @@ func (r *round) fork() {
 	for _, a := range r.authors {
 		attack = append(attack, a.name)
 	}
+	for _, p := range r.programmers {
+		attack = append(attack, p.name)
+	}
 	r.say("fork")
 	mustRun(r.program, attack...)
-	r.allAtWork((*author).work)
+	r.work()
 	r.amendPolicy()
 	r.say("end the fork")
 	mustRun(r.program, "dev", "attack", r.cluster, "--stop")
@@ -144,7 +168,7 @@ func (r *round) fork() {
 
 func (r *round) restoreOnce() {
 	b := r.backUp("backup")
-	r.allAtWork((*author).work)
+	r.work()
 	r.amendPolicy()
 	r.restore(b)
 	r.demandAlarms()
@@ -153,14 +177,17 @@ func (r *round) restoreOnce() {
 // restoreTwice goes back to a backup, and once all have ended their alarms, to an older one.
 func (r *round) restoreTwice() {
 	older := r.backUp("older")
-	r.allAtWork((*author).work)
+	r.work()
 	r.amendPolicy()
 	newer := r.backUp("newer")
-	r.allAtWork((*author).work)
+	r.work()
 	r.restore(newer)
 	r.demandAlarms()
 	for _, a := range r.authors {
 		r.demand(ruleRecovered, a.name+" ends the first alarm", r.as(a.name, "", "recover").err())
+	}
+	for _, p := range r.programmers {
+		r.demand(ruleRecovered, p.name+" ends the first alarm", r.as(p.name, "", "recover").err())
 	}
 	r.restore(older)
 	r.demandAlarms()
