@@ -29,4 +29,3 @@ A killed process loses only updates that nobody saw succeed, and stopping there 
 And a directory that is renamed into place can refill names that were cleared below it, which the first stretches missed.
 
 **The cost.** Versions that the device replaced on the way are no longer saved to the log. A stuck change now holds back unrelated later ones until the user mends it or gives a flag.
-TIMING
