@@ -15,10 +15,25 @@ Fetching them on demand would save sending a large roster again to a host that d
 | Move the upload to the next host | The client cannot go on with another process's half of a file. |
 | The process stays until the `put` ends | It can deadlock, and it exits late. |
 
-The deadlock is `timeout 5 forkguard watch / | forkguard put - /log`: `timeout` keeps the pipe open until `watch` exits, which waits for `put`. So a command that prints to a pipe takes no unfinished stream, which goes to disk meanwhile. Servers and mounts print at most an address, and take them.
-A process that is leaving goes on taking short commands, since the stream may be waiting for one, but only the guests from before hold it in service.
+The deadlock is `timeout 5 forkguard watch / | forkguard put - /log`: `timeout` keeps the pipe open until `watch` exits, which waits for `put`. So a host takes no unfinished stream from the pipe to which it prints; that goes to disk meanwhile. A longer pipeline cannot be seen. There a leaving host that prints to a pipe gives up on a stream that is silent for `--timeout`.
+A process that is leaving goes on taking short commands, since the stream may be waiting for one. Once the guests from before have ended, it takes only those that a blocked reader may have started.
 
-**What is left.** A command that runs in a process that is killed fails, unless it is one that stays. A `mount --at` cannot move, so it ends with its host and keeps a mount from its home. Nothing can work on the home of a suspended process.
+## What failed
+
+An independent test of the first version found five regressions, and three gaps.
+
+| what it did | what that broke | now |
+| --- | --- | --- |
+| waited for every guest | `cat \| less` kept a stopped mount from being started again | a guest that only prints starts again elsewhere, and compares a hash in place of printing twice |
+| a stopped mount always stayed | it kept its programs' locks, and commands waited for its dead queue | such a mount ends its guests, as a save under its locks must fail anyway |
+| a host on any pipe took no stream | a dump filled the home's disk | only the very same pipe counts |
+| gave way only to a mount of its own group | a `watch` kept a mount out | the group matters only to commands that make files |
+| waited to write to a guest that it had sent on | a suspended `watch` stalled the gateway | it hangs up after a second |
+| sent the staying guests on before late ones had ended | the gateway had no host meanwhile | it waits for both first |
+
+Processes of two releases also misread each other's requests. Each side now gives its protocol, and a mismatch runs nothing and says so.
+
+**What is left.** A command that runs in a process that is killed fails, unless it stays or only prints. A `put` of a stream keeps a mount from its home until it ends. A `mount --at` cannot move, so it ends with its host and keeps a mount from its home. Nothing can work on the home of a suspended process.
 
 `TestAllAgainAsGuests` runs the command line's tests again, with a host of another folder, umask, zone and timeout for each command.
 

@@ -68,6 +68,25 @@ func TestAStoppedHostFinishesAStreamAndServesMeanwhile(t *testing.T) {
 	s.prints("bob cat --offset 1000000 /dump", "end\n")
 }
 
+func TestACatGoesOnFromWhereItsHostEnded(t *testing.T) {
+	skip.Slow(t)
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			s := newShell(t)
+			s.ok("forkguard dev up c --nodes 1; head -c 8M /dev/urandom >big; alice put big /big; mkfifo go")
+			stop := s.hostBob()
+			cat := s.background("bob cat /big | { dd bs=1 count=1 status=none; touch begun; read <go; cat; } >got")
+			s.ok("until test -e begun; do sleep 0.05; done")
+			stop(signal)
+			s.ok("sleep 2; echo >go")
+			if err := cat.Wait(); err != nil {
+				t.Fatal(err)
+			}
+			s.ok("cmp big got")
+		})
+	}
+}
+
 // timeout keeps the pipe open until the watch has exited, so the watch must not wait for the put.
 func TestAHostDoesNotWaitForTheReaderOfItsOwnOutput(t *testing.T) {
 	skip.Slow(t)

@@ -326,7 +326,7 @@ func newCat(a *app) *cobra.Command {
 
 // cat prints a range of each file. A negative length means to the end.
 func (a *app) cat(cmd *cobra.Command, names []string, offset, length int64) error {
-	a.piped = true
+	a.piped, a.repeatable = true, true
 	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
 		tree, err := a.tree(ctx, c)
 		if err != nil {

@@ -65,6 +65,9 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 		return exitTampering
 	case errors.Is(err, syscall.EPIPE) && !unanswered(err): // the reader has seen enough
 		return exitFailed
+	case context.Cause(ctx) == errHostMustExit || context.Cause(ctx) == errHostIsInput:
+		a.say("forkguard: %v", context.Cause(ctx))
+		code = exitFailed
 	case ctx.Err() != nil && !isUnconfirmed(err):
 		a.say("forkguard: interrupted")
 		code = exitFailed

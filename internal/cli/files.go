@@ -38,7 +38,7 @@ func newLs(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			arg := append(args, "/")[0]
-			a.piped = true
+			a.piped, a.repeatable = true, true
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
 				describe := shortLine
 				if asJSON {

@@ -58,7 +58,7 @@ thousands of epochs. Each such stretch is named on standard error, and
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			a.piped = true
+			a.piped, a.repeatable = true, true
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
 				if err := checkSlashes(ctx, c, args...); err != nil {
 					return err
@@ -162,7 +162,7 @@ device has no keys to. The cost follows what changed, not the size of the tree.`
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			a.piped = true
+			a.piped, a.repeatable = true, true
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
 				if err := checkSlashes(ctx, c, args...); err != nil {
 					return err

@@ -47,6 +47,7 @@ type homeState struct {
 
 	servers       localhttp.Group // of all those commands
 	guestWarnings guestWarnings
+	fileMakers    atomic.Int32 // how many of them make local files
 
 	// mounted is the mount that holds the home, once it is ready.
 	mounted atomic.Pointer[hostMount]
@@ -115,6 +116,26 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 	if a.hosted != nil {
 		return a.watch(client.SettleFirst(ctx), a.hosted, a.afterDeferred(do))
 	}
+	if !a.repeatable {
+		return a.runOrVisit(ctx, do)
+	}
+	a.repeated = &repeatedOutput{out: a.stdout}
+	for {
+		err := a.runOrVisit(ctx, do)
+		if !errors.Is(err, cmdproxy.ErrHostGone) || ctx.Err() != nil {
+			return cmp.Or(err, a.repeated.end())
+		}
+		a.repeated.rewind()
+		a.stdout, a.move.hasHappened = a.repeated, true
+	}
+}
+
+// printsToStdout reports whether the command's output is that of the process.
+func (a *app) printsToStdout() bool {
+	return a.stdout == os.Stdout || a.repeated != nil && a.repeated.out == os.Stdout
+}
+
+func (a *app) runOrVisit(ctx context.Context, do job) error {
 	messages := &backlog{out: a.stderr}
 	if !a.piped {
 		a.stderr = messages // it takes next to no guests, so it must wait for no reader while it has the home
@@ -223,6 +244,9 @@ func (a *app) relay(ctx context.Context, visit *cmdproxy.Visit) error {
 	if a.swapsNotes || !a.piped && !a.stays {
 		streams.Out = &output // as withClient does; and its host may be one that must wait for no reader
 	}
+	if a.repeated != nil {
+		streams.Out = a.repeated
+	}
 	visit.OnStall = func() { a.say("forkguard: waiting for the process that holds %s, which may be suspended", a.home) }
 	code, err := visit.Relay(ctx, streams)
 	if errors.Is(err, cmdproxy.ErrHostStalled) {
@@ -247,7 +271,7 @@ func (a *app) holdClient(cmd *cobra.Command, o client.Options, do job) error {
 	defer cancel()
 	c, _, err := a.await(waiting, o, false)
 	if errors.Is(err, client.ErrBusy) && cmd.Context().Err() == nil {
-		return fmt.Errorf("another process, perhaps a mount, has been using %s for %v: a home can be mounted only once", a.home, a.timeout)
+		return fmt.Errorf("another process has been using %s for %v: a home can be mounted only once, and not while a long command such as 'put -' runs there", a.home, a.timeout)
 	}
 	if err != nil {
 		return err
@@ -296,8 +320,9 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 			return nil
 		}
 		return cmdproxy.Ask(ctx, a.home, cmdproxy.Request{
-			Args: a.args, Findings: a.findings, Dir: a.dir, Files: cmdproxy.FilesID(), Group: os.Getegid(),
+			Command: a.args, Findings: a.findings, Dir: a.dir, Files: cmdproxy.FilesID(), Group: os.Getegid(),
 			Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
+			Input: cmdproxy.PipeID(os.Stdin), Repeatable: a.repeatable,
 			Stays: a.stays, Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), Resumes: a.brief, SwapsNotes: a.swapsNotes,
 			Movable: a.move.isPossible, Moved: a.move.hasHappened, Bookmark: a.move.bookmark, Luggage: luggage,
 		}.WithPort(a.move.port))

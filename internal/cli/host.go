@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -20,41 +19,28 @@ type guest struct {
 	otherGroup bool // files that are made there get another group
 }
 
-// errHostLeaves ends the run of a guest that stays.
-var errHostLeaves = errors.New("the process that held this home has stopped")
-
-// A host runs other processes' commands on the client of its own command. Those outlast that command:
-// the process stays for the ones that end by themselves, and sends the others on to the home's next holder.
+// A host runs other processes' commands on the client of its own command, which they outlast: see leave.go.
 type host struct {
 	owner  *app
 	client *client.Client
-	// takesStreams is set if the owner's end is not what any guest's input can be waiting for.
-	takesStreams bool
+	output string // the pipe to which the owner prints, as cmdproxy.PipeID gives it
 
 	staying     context.Context // ends when the guests that stay must leave
 	sendOn      context.CancelFunc
 	stopServing func()
 
-	mu        sync.Mutex
-	isLeaving bool
-	working   int           // guests that end by themselves, and came before isLeaving
-	idle      chan struct{} // closed when the last of those ends after isLeaving
+	mu       sync.Mutex
+	stage    stage
+	visitors map[*visitor]bool
 }
 
 // startHost takes guests until leave is called.
 func (a *app) startHost(ctx context.Context, c *client.Client) (h *host, err error) {
 	ctx = context.WithoutCancel(ctx) // A signal is for the owner alone.
-	isServer := a.claims || a.move.port != nil
-	h = &host{owner: a, client: c, idle: make(chan struct{})}
-	h.takesStreams = (a.stays || a.claims) && (isServer || !isPipe(os.Stdout))
+	h = &host{owner: a, client: c, output: cmdproxy.PipeID(os.Stdout), visitors: map[*visitor]bool{}}
 	h.staying, h.sendOn = context.WithCancel(ctx)
 	h.stopServing, err = cmdproxy.Host{Accept: h.accept, Run: h.run}.Serve(ctx, a.home)
 	return h, err
-}
-
-func isPipe(f *os.File) bool {
-	info, err := f.Stat()
-	return err == nil && info.Mode()&fs.ModeNamedPipe != 0
 }
 
 // hostSoon makes a command that is still running after a delay a host.
@@ -79,7 +65,7 @@ func (a *app) hostSoon(ctx context.Context, c *client.Client, delay time.Duratio
 func (h *host) accept(r cmdproxy.Request) bool {
 	a := h.owner
 	h.mu.Lock()
-	isLeaving := h.isLeaving
+	stage := h.stage
 	h.mu.Unlock()
 	switch {
 	case r.Claims:
@@ -94,8 +80,13 @@ func (h *host) accept(r cmdproxy.Request) bool {
 		return false
 	case r.Stays:
 		return (a.stays || a.claims) && h.staying.Err() == nil
-	case r.Endless:
-		return h.takesStreams && !isLeaving
+	case r.Endless: // whose input must not be waiting for this process to exit
+		readsOwner := r.Input != "" && r.Input == h.output
+		return (a.stays || a.claims) && stage == inService && !readsOwner
+	case stage != inService && a.mustExit:
+		return false
+	case stage == closing: // or guests that keep coming could keep it for ever
+		return h.hasVisitor(func(v *visitor) bool { return v.writing.length() > 0 })
 	}
 	return true
 }
@@ -104,10 +95,14 @@ func (h *host) run(ctx context.Context, r cmdproxy.Request, s cmdproxy.Streams) 
 	a := h.owner
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	v := &visitor{Request: r, cancel: cancel, hangUpIn: s.HangUpIn}
+	v.reading.in, v.writing.out = s.In, s.Out
+	defer h.admit(v)()
 	if r.Stays {
-		defer context.AfterFunc(h.staying, func() { cancel(errHostLeaves) })()
-	} else {
-		defer h.countWork()()
+		defer context.AfterFunc(h.staying, func() {
+			cancel(errHostLeaves)
+			s.HangUpIn(idleGuest) // It may be suspended, and goes on from its bookmark all the same.
+		})()
 	}
 	if !r.Movable && !r.Resumes {
 		a.move.immovables.Add(1)
@@ -117,8 +112,8 @@ func (h *host) run(ctx context.Context, r cmdproxy.Request, s cmdproxy.Streams) 
 		homeState: a.homeState, hosted: h.client,
 		guest: &guest{foreign: r.Files != cmdproxy.FilesID(), otherGroup: r.Group != os.Getegid()},
 		move:  move{bookmark: r.Bookmark, port: r.Port(), hasHappened: r.Moved, guest: s, brought: r.Luggage, host: &a.move},
-		args:  r.Args, findings: r.Findings, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns,
-		stdin: s.In, stdout: s.Out, stderr: s.Err,
+		args:  r.Command, findings: r.Findings, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns,
+		stdin: &v.reading, stdout: &v.writing, stderr: s.Err,
 	}
 	if !r.Stays {
 		defer a.guestWarnings.add(s.Err)()
@@ -136,43 +131,15 @@ func (h *host) run(ctx context.Context, r cmdproxy.Request, s cmdproxy.Streams) 
 	return exitFailed
 }
 
-// countWork has the host stay in service until done is called, unless it is leaving already.
-// So guests that keep coming cannot keep it for ever.
-func (h *host) countWork() (done func()) {
+func (h *host) admit(v *visitor) (done func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.isLeaving {
-		return func() {}
-	}
-	h.working++
+	v.came, h.visitors[v] = h.stage, true
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if h.working--; h.working == 0 && h.isLeaving {
-			close(h.idle)
-		}
+		delete(h.visitors, v)
 	}
-}
-
-// leave returns once no guest is left.
-func (h *host) leave() {
-	a := h.owner
-	h.mu.Lock()
-	h.isLeaving = true
-	isBusy := h.working > 0
-	h.mu.Unlock()
-	if a.stdout == os.Stdout && !a.move.isClaimed.Load() && (isBusy || a.piped) {
-		os.Stdout.Close() // a guest, or its reader, may be waiting for the end of our output
-	}
-	defer a.sayIfSlow("forkguard: waiting for the other commands on %s, which run in this process", a.home)()
-	if isBusy {
-		<-h.idle
-	}
-	for !a.servers.Lull() {
-		time.Sleep(askEvery)
-	}
-	h.sendOn()
-	h.stopServing()
 }
 
 // guestWarnings shows the client's warnings to the guests that are at work, as it does not say whose work each is about.

@@ -111,7 +111,7 @@ func (a *app) findOnce(question string, find func() ([]byte, error)) ([]byte, er
 		return answer, nil
 	}
 	if a.hosted != nil {
-		return nil, errors.New("the process that holds this home runs another version of forkguard: restart that, or use the same version")
+		return nil, errors.New("the process that holds this home lacks an input of this command")
 	}
 	answer, err := find()
 	if err != nil {
@@ -176,6 +176,10 @@ func leadsToOwnDescriptor(local string) bool {
 
 // checkOwnGroup comes before a command makes local files.
 func (a *app) checkOwnGroup() error {
+	if !a.makesFiles {
+		a.makesFiles = true
+		a.fileMakers.Add(1)
+	}
 	if a.guest != nil && a.guest.otherGroup {
 		return errors.New("the process that holds this home would make the files, and they would get its group and not this command's: " +
 			"run both in one group, use - for standard output, or use a home of its own")

@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/access/vfs/holders"
 	"forkguard.dev/forkguard/internal/access/writeback"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
@@ -102,6 +103,7 @@ func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.O
 	closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), a.timeout)
 	defer cancel()
 	err = m.Close(closing)
+	a.mustExit = a.hosted == nil && (holders.HasOwn(a.home) || writeback.HasDeferred(a.home))
 	if err != nil && ctx.Err() != nil {
 		a.say("forkguard: %v", err) // After a signal, report says only "interrupted".
 	}

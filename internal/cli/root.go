@@ -49,6 +49,7 @@ type app struct {
 
 	// A command sets these before it calls withClient.
 	piped      bool   // it may wait on a pipe, so it takes guests
+	repeatable bool   // and it only prints, so it starts again if its host ends
 	spool      *spool // it streams its input
 	stays      bool   // it runs until it is signalled
 	brief      bool   // it stays only while a build needs it, and starts again if it or its host has to end
@@ -57,15 +58,18 @@ type app struct {
 	solitary   bool   // it takes no guests at all
 	offline    bool   // it can do without servers, so it does not wait for them at the end
 
-	notesOnly bool           // it takes no guests but those that swap notes
-	claims    bool           // it must hold the home itself
-	move      move           // see stay.go
-	giveWay   func()         // has it leave the home to one that needs it more, unless nil
-	prompting atomic.Bool    // for a passphrase
-	typed     []byte         // the passphrase of the device's key
-	hosted    *client.Client // the host's, if this is another process's command
-	guest     *guest         // is set with hosted
-	dog       *watchdog      // inside withClient
+	notesOnly  bool            // it takes no guests but those that swap notes
+	claims     bool            // it must hold the home itself
+	mustExit   bool            // its end leaves what only that of the process gives up
+	makesFiles bool            // see checkOwnGroup
+	repeated   *repeatedOutput // if it is repeatable
+	move       move            // see stay.go
+	giveWay    func()          // has it leave the home to one that needs it more, unless nil
+	prompting  atomic.Bool     // for a passphrase
+	typed      []byte          // the passphrase of the device's key
+	hosted     *client.Client  // the host's, if this is another process's command
+	guest      *guest          // is set with hosted
+	dog        *watchdog       // inside withClient
 }
 
 // A builder makes a command for one run.
@@ -128,6 +132,9 @@ func (a *app) run(ctx context.Context) int {
 		return err
 	}
 	cmd, err := root.ExecuteContextC(ctx)
+	if a.makesFiles {
+		a.fileMakers.Add(-1)
+	}
 	if err != nil && !started { // cobra refused the flags or the arguments
 		err = usageError{withSuggestions(err)}
 	}

@@ -160,7 +160,8 @@ func (a *app) untilClaimed(do job) job {
 // yieldToMount answers a mount's claim, unless some command would not outlive that.
 func (a *app) yieldToMount(c *client.Client, claim cmdproxy.Request) {
 	allGoOn := a.giveWay != nil && a.move.immovables.Load() == 0 && c.Status().Alarm == nil
-	if allGoOn && claim.Files == cmdproxy.FilesID() && claim.Group == os.Getegid() && a.servers.Lull() {
+	keepGroup := claim.Group == os.Getegid() || a.fileMakers.Load() == 0
+	if allGoOn && keepGroup && claim.Files == cmdproxy.FilesID() && a.servers.Lull() {
 		a.giveWay()
 	}
 }

@@ -10,4 +10,4 @@ Date: 2027-01-10. Status: fixed.
 
 **Test.** `TestAHostTakesItsGuestsWordOnInputsAndStreams`, `TestGuestsOutlastTheirHost`.
 
-**Cost.** A host and its guests must be of one release for commands that read a small input.
+**Cost.** A host and its guests must be of one protocol, so a mount must be restarted after an upgrade.

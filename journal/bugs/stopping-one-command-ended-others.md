@@ -10,4 +10,6 @@ Date: 2027-01-10. Status: fixed.
 
 **Test.** `TestGuestsOutlastTheirHost`, `TestAStoppedHostFinishesAStreamAndServesMeanwhile`, `TestAHostDoesNotWaitForTheReaderOfItsOwnOutput`.
 
+**What it broke.** See [what failed](../a-home-and-its-guests.md#what-failed). Each case has a scenario, such as `a-stopped-mount-gives-up-its-locks` and `a-mount-restarts-beside-an-idle-guest`.
+
 **Cost.** A stopped command can exit late. It says why after three seconds.

@@ -114,6 +114,15 @@ func TestOnlyWritersAddEntries(t *testing.T) {
 }
 
 // These are the requests that sccache makes through OpenDAL.
+func TestAWriterThatBecomesAReaderBreaksNoBuild(t *testing.T) {
+	c := newCache(t, 1, 1<<30)
+	url := c.serve("bob", time.Minute).URL
+	c.expect(200, "PUT", url+"/a", "bazel/8", nil)
+	c.ok(c.Client("alice").SetRule(t.Context(), client.Rule{Path: "/cache", Readers: []string{client.Everyone}, Writers: []string{"alice"}, Scratch: true}))
+	c.expect(202, "PUT", url+"/b", "bazel/8", nil)
+	c.expect(403, "PUT", url+"/b", "curl/8", nil)
+}
+
 func TestTheWebDAVOfSccache(t *testing.T) {
 	c := newCache(t, 1, 1<<30)
 	bob := c.serve("bob", time.Minute).URL

@@ -150,6 +150,22 @@ func (s *Store) writableSettings(ctx context.Context) (settings, error) {
 	return current, nil
 }
 
+// explainRefusal returns errReadOnly in place of a save's error, if the device has lost only the right to write.
+func (s *Store) explainRefusal(ctx context.Context, err error) error {
+	if !errors.Is(err, client.ErrPermission) {
+		return err
+	}
+	select {
+	case current := <-s.settings:
+		current.read = time.Time{}
+		s.settings <- current
+	case <-ctx.Done():
+		return err
+	}
+	_, why := s.writableSettings(ctx)
+	return cmp.Or(why, err)
+}
+
 func (s *Store) freshSettings(ctx context.Context) (settings, error) {
 	current, err := readSettings(ctx, s.client, s.entries)
 	if err != nil {

@@ -213,7 +213,7 @@ func (s *Store) put(ctx context.Context, key string, r io.Reader, minSize int64)
 			err = s.save(p.untilSilence, name, content)
 		}
 		if err != nil {
-			return err
+			return s.explainRefusal(ctx, err)
 		}
 		s.noteGrowth(content.Size(), current.maxSize)
 		if _, isPromised := s.promised.get(name); isPromised {

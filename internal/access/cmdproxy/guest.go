@@ -18,6 +18,9 @@ var ErrHostGone = errors.New("the process that holds this home ended while it ra
 // ErrHostStalled means that a guest was interrupted, and has not waited for a host that does not answer.
 var ErrHostStalled = errors.New("the process that holds this home does not answer; an update may still apply when it goes on")
 
+// ErrOtherProtocol means that the command has not started.
+var ErrOtherProtocol = errors.New("the process that holds this home, such as a mount, runs another version of forkguard: restart it with this one")
+
 // stallAfter is how often a guest looks whether its host answers, and how long that may take. It decides only what is said,
 // and whether a guest that is interrupted waits.
 const stallAfter = 2 * time.Second
@@ -31,6 +34,7 @@ type Visit struct {
 	link     *link
 	bookmark string
 	movesOn  bool
+	protocol int // the host's
 }
 
 // Bookmark reports, after Relay, whether the command is to go on elsewhere, and from where.
@@ -57,9 +61,9 @@ func Ask(ctx context.Context, home string, r Request) *Visit {
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	freeIfKilled(c, home)
 	l := newLink(&lender{c.(*net.UnixConn), r.port})
-	if l.send(r) == nil {
+	if r.Protocol = protocol; l.send(r) == nil {
 		if m, err := l.receive(); err == nil && m.Kind == accepted {
-			return &Visit{home: home, link: l, bookmark: r.Bookmark}
+			return &Visit{home: home, link: l, bookmark: r.Bookmark, protocol: m.Code}
 		}
 	}
 	c.Close()
@@ -70,6 +74,9 @@ func Ask(ctx context.Context, home string, r Request) *Visit {
 // Ending ctx interrupts the command.
 func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
 	defer v.link.Close()
+	if v.protocol != protocol {
+		return 0, ErrOtherProtocol
+	}
 	defer context.AfterFunc(ctx, func() { v.link.send(message{Kind: interrupted}) })()
 	wanted := make(chan struct{}, 1)
 	defer close(wanted)

@@ -3,6 +3,7 @@ package cmdproxy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -25,6 +26,8 @@ type Streams struct {
 	// MoveOn tells it to go on elsewhere once this run has ended.
 	Mark   func(bookmark string, output []byte) error
 	MoveOn func()
+	// HangUpIn has all writes fail after a time. To the guest, the host has then gone.
+	HangUpIn func(time.Duration)
 }
 
 // A Host runs commands for guests.
@@ -150,7 +153,12 @@ func (h Host) attend(ctx context.Context, c *borrower, desk *reception) {
 	l.SetReadDeadline(time.Time{})
 	// An interrupted command gets to say so, unless the guest has stopped reading.
 	context.AfterFunc(ctx, func() { l.SetWriteDeadline(time.Now().Add(10 * time.Second)) })
-	if l.send(message{Kind: accepted}) != nil {
+	if l.send(message{Kind: accepted, Code: protocol}) != nil {
+		return
+	}
+	if r.Protocol != protocol {
+		fmt.Fprintln(guestOutput{l, stderr}, "forkguard:", ErrOtherProtocol)
+		l.send(message{Kind: exited, Code: 1})
 		return
 	}
 	in := &guestInput{link: l, answers: make(chan message, 1), done: ctx.Done()}
@@ -162,7 +170,8 @@ func (h Host) attend(ctx context.Context, c *borrower, desk *reception) {
 		return l.send(message{Kind: bookmark, Bookmark: text, Data: output})
 	}
 	moveOn := func() { l.send(message{Kind: movesOn}) }
-	code := h.Run(ctx, r, Streams{in, guestOutput{l, stdout}, guestOutput{l, stderr}, guestOutput{l, luggage}, mark, moveOn})
+	hangUpIn := func(d time.Duration) { l.SetWriteDeadline(time.Now().Add(d)) }
+	code := h.Run(ctx, r, Streams{in, guestOutput{l, stdout}, guestOutput{l, stderr}, guestOutput{l, luggage}, mark, moveOn, hangUpIn})
 	l.send(message{Kind: exited, Code: code})
 }
 

@@ -20,13 +20,16 @@ import (
 )
 
 const (
+	protocol   = 2 // Processes that differ in it run no command for each other.
 	socketName = "socket"
 	chunk      = 256 << 10 // the most data in one message
 )
 
 // A Request is a command to run.
 type Request struct {
-	Args []string
+	Protocol int // is set by Ask
+	// Command is the arguments. A host of the first protocol knows no such field, so it runs nothing.
+	Command []string
 	// Findings are what the guest has found out for the command, such as the contents of a small input.
 	Findings map[string][]byte
 	Dir      string // the guest's working directory
@@ -38,6 +41,9 @@ type Request struct {
 	// Endless is set if the command may not end by itself: it streams an input that
 	// has not ended, or runs until it is signalled. In the second case, Stays is set too.
 	Endless, Stays bool
+	Input          string // see PipeID
+	// Repeatable is set if the guest starts the command again should its host hang up.
+	Repeatable bool
 	// Resumes is set if such a command starts again elsewhere when its host ends.
 	Resumes bool
 	// Claims is set if this is no command, but a mount that needs the home itself.
@@ -60,6 +66,16 @@ func FilesID() string {
 	}
 	namespace, _ := os.Readlink("/proc/self/ns/mnt")
 	return fmt.Sprint(os.Geteuid(), root.Device, root.Inode, namespace)
+}
+
+// PipeID is the same for both ends of a pipe, and is empty for any other file.
+func PipeID(f *os.File) string {
+	info, err := f.Stat()
+	if err != nil || info.Mode()&os.ModeNamedPipe == 0 || runtime.GOOS == "windows" {
+		return ""
+	}
+	pipe := fileid.StatOf(info)
+	return fmt.Sprint(pipe.Device, pipe.Inode)
 }
 
 type kind int
@@ -85,7 +101,7 @@ const (
 type message struct {
 	Kind     kind
 	Data     []byte
-	Code     int
+	Code     int // of an exit, or the protocol of a host that accepts
 	Bookmark string
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,7 +28,7 @@ func serve(t *testing.T, run func(context.Context, Request, Streams) int) (home 
 func TestRelay(t *testing.T) {
 	home := serve(t, func(_ context.Context, r Request, s Streams) int {
 		io.Copy(s.Out, s.In)
-		fmt.Fprint(s.Err, r.Args)
+		fmt.Fprint(s.Err, r.Command)
 		return 7
 	})
 	if Ask(t.Context(), home, Request{Endless: true}) != nil || Ask(t.Context(), t.TempDir(), Request{}) != nil {
@@ -36,7 +37,7 @@ func TestRelay(t *testing.T) {
 	data := make([]byte, 3*chunk+5)
 	rand.Read(data)
 	var out, said bytes.Buffer
-	visit := Ask(t.Context(), home, Request{Args: []string{"a", "b"}})
+	visit := Ask(t.Context(), home, Request{Command: []string{"a", "b"}})
 	code, err := visit.Relay(t.Context(), Streams{In: bytes.NewReader(data), Out: &out, Err: &said})
 	if code != 7 || err != nil || !bytes.Equal(out.Bytes(), data) || said.String() != "[a b]" {
 		t.Fatalf("exit %d, %v, %d bytes, said %q", code, err, out.Len(), &said)
@@ -72,5 +73,25 @@ func TestInterrupt(t *testing.T) {
 	cancel()
 	if code, err := visit.Relay(ctx, Streams{In: never, Out: io.Discard, Err: io.Discard}); code != 9 {
 		t.Fatalf("exit %d, %v", code, err)
+	}
+}
+
+func TestProcessesOfTwoProtocolsRunNothingForEachOther(t *testing.T) {
+	home := serve(t, func(context.Context, Request, Streams) int {
+		t.Error("a command has run")
+		return 0
+	})
+	var c net.Conn
+	if err := atSocket(home, func(name string) (err error) { c, err = net.Dial("unix", name); return err }); err != nil {
+		t.Fatal(err)
+	}
+	older := &Visit{link: newLink(c), protocol: protocol}
+	older.link.send(Request{})
+	var said bytes.Buffer
+	if code, err := older.Relay(t.Context(), Streams{Err: &said}); code != 1 || !strings.Contains(said.String(), "another version") {
+		t.Errorf("exit %d, %v, said %q", code, err, &said)
+	}
+	if _, err := (&Visit{link: newLink(c)}).Relay(t.Context(), Streams{}); err != ErrOtherProtocol {
+		t.Errorf("with an older host it has ended with %v", err)
 	}
 }
