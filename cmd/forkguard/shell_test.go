@@ -49,9 +49,12 @@ func newShell(t *testing.T) shell {
 }
 
 func (s shell) command(ctx context.Context, script string) *exec.Cmd {
+	if areGuests() {
+		script = guestPrelude + script
+	}
 	cmd := exec.CommandContext(ctx, "bash", "-c", prelude+script)
 	cmd.Dir = s.dir
-	cmd.Env = append(os.Environ(), "PATH="+s.bin+":"+os.Getenv("PATH"), "FORKGUARD_HOME=", "XDG_DATA_HOME="+s.dir)
+	cmd.Env = append(os.Environ(), "PATH="+s.bin+":"+os.Getenv("PATH"), "FORKGUARD_HOME=", "XDG_DATA_HOME="+s.dir, "HOST_LOGS="+s.bin)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	return cmd

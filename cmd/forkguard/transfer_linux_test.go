@@ -100,6 +100,7 @@ func (d *oddDisk) Fsync(c <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 }
 
 func TestGetOntoAStick(t *testing.T) {
+	differsAsGuest(t, "where modes cannot be set, the host's umask narrows them too")
 	skip.Slow(t)
 	s := newShell(t)
 	s.oddDisk(&oddDisk{isStick: true})

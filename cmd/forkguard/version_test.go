@@ -17,6 +17,7 @@ func TestClusterStatusShowsVersionsAndDisks(t *testing.T) {
 }
 
 func TestAClientOfAnotherProtocolSaysWhatToUpgrade(t *testing.T) {
+	differsAsGuest(t, "a process gives this warning once, so a later guest misses it")
 	for words, protocol := range map[string]uint32{"too old": wire.Protocol() + 1, "too new": wire.Protocol() - 1} {
 		t.Run(words, func(t *testing.T) {
 			s := newShell(t)

@@ -8,4 +8,4 @@ Date: 2027-01-10. Status: fixed.
 
 **Fix.** The flag has a field of its own. The folder is in `homeState`, which only the process's own command sets. See [the decision](../a-home-and-its-guests.md).
 
-**Test.** `TestAGuestsFlagsDoNotReachItsHome`, `TestAllAgainAsGuests`, `a-jobs-guest-destroys-the-deferred-changes-of-its-homes-mount`, `guest-with-a-relative-home-saves-after-its-lock-is-lost`.
+**Test.** `TestAGuestsFlagsDoNotReachItsHome`, `as_guests_test.go`, `a-jobs-guest-destroys-the-deferred-changes-of-its-homes-mount`, `guest-with-a-relative-home-saves-after-its-lock-is-lost`.
