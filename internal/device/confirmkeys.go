@@ -97,6 +97,11 @@ func (pl *pipeline) withdraws(f *signedOp) bool {
 	return f.origin != nil && pl.withdrawsPending(f.origin)
 }
 
+// hasSentStaleRemoval reports whether the session was given one whole, which its socket may still hold.
+func (pl *pipeline) hasSentStaleRemoval() bool {
+	return slices.ContainsFunc(pl.inFlight[:pl.sent], func(f *signedOp) bool { return !f.withdrawn && pl.withdraws(f) })
+}
+
 // withdrawsPending is withdraws for an update of this run, signed or not. The caller of one
 // that is ordered may wait again, and may have made later ones that rest on it.
 func (pl *pipeline) withdrawsPending(p *PendingUpdate) bool {

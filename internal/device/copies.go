@@ -1,6 +1,7 @@
 package device
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -55,10 +56,25 @@ func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, late
 		switch {
 		case f.op.Op == format.OpSeal || f.op.Update.Reserve != nil:
 		case f.signed.IsZero():
-			pl.config.Logger.Warn("an update from an earlier run is not sent again, because another copy of this home may have saved it: its outcome is unknown")
+			pl.tellOfSuperseded(f, latest)
 		case f.update != nil: // the slow lane sees to its own
 			pl.redo(f)
 		}
+	}
+}
+
+var errSlotTaken = errors.New("another job of the cluster took its place while it went unanswered, so make it again")
+
+// tellOfSuperseded says what is known of an earlier run's update, given the latest structure under its counter.
+func (pl *pipeline) tellOfSuperseded(f *signedOp, latest *format.Structure) {
+	byAnotherJob := pl.isJob() && (latest.Job == nil || latest.Job.Key != pl.config.Job.Key)
+	switch {
+	case !byAnotherJob || f.foundInCopy:
+		pl.config.Logger.Warn("an update from an earlier run is not sent again, because another copy of this home may have saved it: its outcome is unknown")
+	case f.unknown:
+		pl.config.Logger.Warn("an update from an earlier run is not sent again, because the servers cannot show whether they saved it: its outcome is unknown")
+	default:
+		pl.notSaved(f, errSlotTaken)
 	}
 }
 
@@ -83,15 +99,14 @@ func (pl *pipeline) signAgain(f *signedOp) error {
 		return ErrOutcomeUnknown
 	case p.finished || f.op.Settled < pl.lastVoidCounter:
 		return errAfterVoid
+	case f.withdrawn || pl.withdrawsPending(p):
+		pl.withdraw(p)
+		return nil
 	case f.op.Update.KeyVersion != pl.verifier.Policy.KeyVersion || pl.lane.redoingEarlier(p):
 		pl.lane.enqueueSerial(p)
 		return nil
 	}
-	next, err := pl.signCounted(p.draft.structure(p.policy, pl.config.Clock()), &p.draft)
-	if err == nil {
-		next.update = p
-	}
-	return err
+	return pl.countPipelined(p)
 }
 
 // outcomeOfSuperseded returns the outcome of a flight of the slow lane that giveUp

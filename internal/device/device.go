@@ -152,7 +152,7 @@ func Open(c Config) (*Device, error) {
 	d.gate.updateAged(time.Now())
 	d.reader.batcher.Start(d.reader.sendReads)
 	for i, r := range unsettled {
-		d.pipeline.inFlight = append(d.pipeline.inFlight, &signedOp{op: d.verifier.Pending[i], request: r, size: len(codec.Encode(r))})
+		d.pipeline.inFlight = append(d.pipeline.inFlight, &signedOp{op: d.verifier.Pending[i], request: r, size: len(codec.Encode(r)), foundInCopy: d.verifier.Copied})
 	}
 	d.reader.inherited.Store(len(unsettled) > 0)
 	if !d.verifier.Sealed() && d.verifier.Receipt == nil {

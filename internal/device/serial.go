@@ -113,7 +113,7 @@ func (sl *serialLane) attempt(p *PendingUpdate) (saved SaveResult, err error) {
 	sl.mu.Lock()
 	me, counter := sl.verifier.Device, sl.sealer.beginRehearsal()
 	sl.mu.Unlock()
-	s, rule := p.draft.structure(p.policy, sl.config.Clock()), protectedBy(p.policy, p.draft.Changes)
+	s, rule := p.structure(), protectedBy(p.policy, p.draft.Changes)
 	switch {
 	case p.draft.Edits != nil:
 		s, err = sl.amendment(p.policy, me, &p.draft)

@@ -15,6 +15,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/socket"
 )
 
 const (
@@ -288,6 +289,10 @@ func (c *Conn) Close() error {
 	c.closed()
 	return c.socket.Close()
 }
+
+// DiscardOnClose says whether the kernel is to drop what the peer has yet to get, when the connection is
+// closed or the process ends. The peer then sees a reset.
+func (c *Conn) DiscardOnClose(on bool) { socket.DiscardOnClose(c.socket, on) }
 
 // Context returns one that ends with Close.
 func (c *Conn) Context() context.Context { return c.open }

@@ -165,3 +165,6 @@ func find(c net.Conn) *direct {
 
 // SyscallConn is that of the TCP connection. It is of no use once that is a member of a set.
 func (d *direct) SyscallConn() (syscall.RawConn, error) { return d.raw, nil }
+
+// NetConn returns the TCP connection, which is closed once it is a member of a set.
+func (d *direct) NetConn() net.Conn { return d.Conn }

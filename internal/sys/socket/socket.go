@@ -5,6 +5,8 @@
 // for connections that are not TCP, both do nothing. journal/a-cheap-exchange.md has the numbers.
 package socket
 
+import "net"
+
 // ErrEmpty is what a read gives in place of waiting. It is a temporary net.Error, so TLS can go on after it.
 var ErrEmpty error = emptyError{}
 
@@ -18,4 +20,24 @@ func (emptyError) Temporary() bool { return true }
 type TryWriter interface {
 	// TryWrite returns how much of b it could write at once. An error shows in the next Write.
 	TryWrite(b []byte) int
+}
+
+// DiscardOnClose says whether closing a TCP connection drops what is unsent, on any system. It looks beneath
+// wrappers that have a NetConn method, and does nothing to other connections or to one that is closed.
+func DiscardOnClose(c net.Conn, on bool) {
+	linger := -1
+	if on {
+		linger = 0
+	}
+	for {
+		switch wrapper := c.(type) {
+		case *net.TCPConn:
+			wrapper.SetLinger(linger)
+			return
+		case interface{ NetConn() net.Conn }:
+			c = wrapper.NetConn()
+		default:
+			return
+		}
+	}
 }

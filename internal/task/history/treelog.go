@@ -38,14 +38,11 @@ type treeLog struct {
 // eachAfterEpoch begins again, with what is left, if the horizon moves meanwhile.
 func (l *treeLog) eachAfterEpoch(ctx context.Context, since uint64) error {
 	for tried := uint64(0); ; {
-		oldest := firstEpoch(l.Client)
-		if _, isJob := l.Client.JobSince(); !isJob {
-			horizon, err := l.Client.Device().Horizon(ctx)
-			if err != nil {
-				return fault.At("read", "retention", err)
-			}
-			oldest = max(oldest, horizon.Size())
+		horizon, err := l.Client.Device().Horizon(ctx)
+		if err != nil {
+			return fault.At("read", "retention", err)
 		}
+		oldest := max(firstEpoch(l.Client), horizon.Size())
 		if since < oldest && oldest > 1 {
 			l.Horizon = oldest
 		}
