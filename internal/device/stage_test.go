@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/meter"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
@@ -65,9 +66,10 @@ func emptyStage(t *testing.T) *stage {
 			return s.archive(kind, request)
 		})
 	})
+	dial := func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", s.addr.Load().(string)) }
 	s.bob = fx.Must(Open(Config{
 		Dir: t.TempDir(), Key: team.Keys[bob], FS: team.Policy.FS, Nodes: team.Policy.Nodes,
-		Endpoint: wire.NewEndpoint(team.Keys[bob], func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", s.addr.Load().(string)) }),
+		Endpoint: wire.NewEndpoint(team.Keys[bob], new(meter.Traffic).Dialer(dial)), // as package client wraps it
 	}))
 	t.Cleanup(func() {
 		cancel()

@@ -57,3 +57,6 @@ func (c countingConn) Write(p []byte) (int, error) {
 	c.counters.Sent.Add(int64(n))
 	return n, err
 }
+
+// NetConn returns the connection beneath, for socket.DiscardOnClose.
+func (c countingConn) NetConn() net.Conn { return c.Conn }
