@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/task/locks"
 )
@@ -114,17 +115,24 @@ type lockClient struct{ c *Client }
 
 func (k lockClient) Device() locks.Device { return k.c.device }
 
-func (k lockClient) Tags(ctx context.Context, path string) (format.Path, error) {
-	at, err := k.c.locate(ctx, path)
-	return at.tags, err
-}
-
-func (k lockClient) ReadLocks(ctx context.Context, path string, id format.Stamp, kind format.HoldKind) (_ *device.ReadResult, err error) {
-	query := format.Query{Kind: format.Locks, Lock: kind, Stamp: id}
-	if k.c.keys.token != nil { // a job may ask only about its own directories
-		if query.Path, err = k.Tags(ctx, path); err != nil {
+func (k lockClient) TakeAt(ctx context.Context, path string, take func(format.Path) (changed bool, _ error)) (changed bool, err error) {
+	err = k.c.fresh().askAt(ctx, path, func(_ *state.Policy, at place) (_ *state.Policy, err error) {
+		if changed, err = take(at.tags); changed { // a lock is on the entry, whatever its tags become
 			return nil, err
 		}
+		return k.c.device.KnownPolicy(), err
+	})
+	return changed, err
+}
+
+func (k lockClient) ReadLocks(ctx context.Context, path string, id format.Stamp, kind format.HoldKind) (*device.ReadResult, error) {
+	query := format.Query{Kind: format.Locks, Lock: kind, Stamp: id}
+	if k.c.keys.token != nil { // a job may ask only about its own directories
+		at, err := k.c.locate(ctx, path)
+		if err != nil {
+			return nil, err
+		}
+		query.Path = at.tags
 	}
 	return k.c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{query}})
 }

@@ -88,7 +88,44 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 	r.MayShed = q.After == nil // a listing that has begun is finished
 	r.Walks = v.walks
 	r.MarksHidden = q.Kind == format.List
-	err = c.withPolicy(ctx, func(policy *state.Policy) error {
+	var (
+		at      place
+		reading *device.ReadResult
+	)
+	err = v.askAt(ctx, path, func(_ *state.Policy, tried place) (_ *state.Policy, err error) {
+		at, q.Path = tried, tried.tags
+		q.Shallow = v.walks && len(at.tags) > 0 // the root has only its Tree to show a change
+		r.Queries, r.At = []format.Query{q}, v.epoch
+		if v.withDir && len(at.tags) > 0 {
+			r.Queries = append(r.Queries, format.Query{Kind: format.Stat, Path: at.tags[:len(at.tags)-1], Shallow: true})
+		}
+		if reading, err = c.device.Read(ctx, r); err != nil {
+			return nil, err
+		}
+		return reading.Policy, nil
+	})
+	if err == nil {
+		err = v.admit(reading, at.tags)
+	}
+	if err != nil {
+		return a, err
+	}
+	a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size, leaseOf(reading.Lease)}, at.name, at.tags, reading.Block, nil, reading.Hidden}
+	if len(r.Queries) > 1 {
+		a.dir = c.dirOf(path, &at, reading)
+	}
+	if at.isBeforeBreak && v.epoch > 0 {
+		err = c.showPresentXattrs(ctx, path, &a)
+	}
+	return a, err
+}
+
+// askAt is the way to ask the servers anything about a path, but for an update, which is void if its tags are outdated. It makes the
+// tags by the policy at hand, and ask returns the policy that came with its answer. If that has other keys, and so perhaps other tags,
+// the answer was about another path, and ask is called again. An outcome that comes with no policy stands.
+func (v *View) askAt(ctx context.Context, path string, ask func(*state.Policy, place) (answeredUnder *state.Policy, _ error)) error {
+	c := v.client
+	return c.withPolicy(ctx, func(policy *state.Policy) error {
 		for {
 			at, err := c.locateAgain(ctx, policy, path)
 			if err == errNotReader && v.epoch > 0 && c.keys.token == nil {
@@ -97,33 +134,13 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 			if err != nil {
 				return err
 			}
-			q.Path = at.tags
-			q.Shallow = v.walks && len(at.tags) > 0 // the root has only its Tree to show a change
-			r.Queries, r.At = []format.Query{q}, v.epoch
-			if v.withDir && len(at.tags) > 0 {
-				r.Queries = append(r.Queries, format.Query{Kind: format.Stat, Path: at.tags[:len(at.tags)-1], Shallow: true})
-			}
-			reading, err := c.device.Read(ctx, r)
-			if err != nil {
+			answeredUnder, err := ask(policy, at)
+			if answeredUnder == nil || answeredUnder.KeyVersion == policy.KeyVersion {
 				return err
 			}
-			if reading.Policy.KeyVersion == policy.KeyVersion {
-				if err := v.admit(reading, at.tags); err != nil {
-					return err
-				}
-				a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size, leaseOf(reading.Lease)}, at.name, at.tags, reading.Block, nil, reading.Hidden}
-				if len(r.Queries) > 1 {
-					a.dir = c.dirOf(path, &at, reading)
-				}
-				if at.isBeforeBreak && v.epoch > 0 {
-					return c.showPresentXattrs(ctx, path, &a)
-				}
-				return nil
-			}
-			policy = reading.Policy // the keys have changed, and perhaps the tags
+			policy = answeredUnder
 		}
 	})
-	return a, err
 }
 
 // locateAsThen is for one who has been shut out of a directory, and may still read what he could before.

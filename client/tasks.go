@@ -41,9 +41,18 @@ func (t taskClient) LocateUnder(ctx context.Context, p *state.Policy, name strin
 	return taskPlace(t.c.keys.locate(ctx, p, name))
 }
 
-func taskPlace(at place, err error) (task.Place, error) {
-	return task.Place{Tags: at.tags, ZoneDepth: at.depth, Private: at.private}, err
+func (t taskClient) AskAt(ctx context.Context, name string, ask func(task.Place) error) error {
+	return t.c.fresh().askAt(ctx, name, func(_ *state.Policy, at place) (*state.Policy, error) {
+		err := ask(at.forTask())
+		return t.c.device.KnownPolicy(), err
+	})
 }
+
+func (at place) forTask() task.Place {
+	return task.Place{Tags: at.tags, ZoneDepth: at.depth, Private: at.private}
+}
+
+func taskPlace(at place, err error) (task.Place, error) { return at.forTask(), err }
 
 func (t taskClient) Names(ctx context.Context, p *state.Policy, dir format.Path) (task.Names, error) {
 	zone, err := t.c.keys.zone(ctx, p, p.Zone(dir))

@@ -21,10 +21,11 @@ func (c *Client) Watch(ctx context.Context, path string) (*Watcher, error) {
 }
 
 // WatchFrom is Watch that goes on where a Watcher of the same path has left off, on this client or another.
+// It fails with [ErrExpired] if the history in which the bookmark was made has since been lost in a restore or a fork.
 func (c *Client) WatchFrom(ctx context.Context, path, bookmark string) (*Watcher, error) {
 	w, err := c.Watch(ctx, path)
 	if err == nil {
-		err = w.watcher.GoOnFrom(bookmark)
+		err = w.watcher.GoOnFrom(ctx, bookmark)
 	}
 	if err != nil {
 		return nil, err

@@ -21,11 +21,11 @@ func newDu(a *app) *cobra.Command {
 	var asJSON, byUser, summary bool
 	cmd := a.policyCommand("du [PATH]", "Count the bytes and files in a tree, by directory or by user", "du /builds\n  forkguard du --by-user /", cobra.MaximumNArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
-			top := "/"
+			arg := "/"
 			if len(args) > 0 {
-				top = remote(args[0])
+				arg = args[0]
 			}
-			v, err := a.view(ctx, c, a.at, top)
+			v, top, err := a.viewOf(ctx, c, arg)
 			if err != nil {
 				return err
 			}

@@ -94,7 +94,32 @@ func (a *app) epochBefore(ctx context.Context, c *client.Client, since string) (
 // isTime tells a time from a snapshot's name, which starts with a letter.
 func isTime(text string) bool { return text[0] >= '0' && text[0] <= '9' }
 
-var wholeSecond = regexp.MustCompile(`^[\d-]+T\d\d:\d\d:\d\d([^.,]|$)`)
+var (
+	wholeSecond = regexp.MustCompile(`^[\d-]+T\d\d:\d\d:\d\d([^.,]|$)`)
+	// timeWithOffset matches the offsets that RFC 3339, git, ls and PostgreSQL print.
+	timeWithOffset = regexp.MustCompile(`^(.*T[\d:.,]+) ?(Z|UTC|[+-]\d\d(?::?\d\d)?)$`)
+)
+
+// parseDate reads one whose time, if it has any, follows a T.
+func (a *app) parseDate(date string) (t time.Time, err error) {
+	parts := timeWithOffset.FindStringSubmatch(date)
+	offsets := []string{""}
+	if parts != nil {
+		date, offsets = parts[1]+strings.Replace(parts[2], "UTC", "Z", 1), []string{"Z07:00", "Z0700", "Z07"}
+	}
+	for _, layout := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		for _, offset := range offsets {
+			switch t, err = time.Parse(layout+offset, date); {
+			case err != nil:
+			case parts == nil:
+				return a.fromWallClock(t), nil
+			default:
+				return t, nil
+			}
+		}
+	}
+	return t, err
+}
 
 // parseTime returns the first and the last instant that a text stands for. Those differ for
 // a whole second, so that the time on a line of the log takes in that line.
@@ -106,15 +131,10 @@ func (a *app) parseTime(text string, now time.Time) (first, last time.Time, err 
 		}
 	}
 	date := strings.Replace(text, " ", "T", 1)
-	first, err = time.Parse(time.RFC3339, date)
-	for _, layout := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		if wall, failure := time.Parse(layout, date); failure == nil {
-			first, err = a.fromWallClock(wall), nil
-		}
-	}
+	first, err = a.parseDate(date)
 	switch first = first.Local(); {
 	case err != nil:
-		return first, first, usagef("%q is no moment: give an epoch, a snapshot, a date such as 2027-01-10 or '2027-01-10 14:30', or an age such as 2h or 7d", text)
+		return first, first, usagef("%q is no moment: give an epoch, a snapshot, a date such as 2027-01-10, '2027-01-10 14:30' or '2027-01-10 14:30 +01:00', or an age such as 2h or 7d", text)
 	case first.After(now):
 		return first, first, usagef("%s has not come yet", text)
 	case wholeSecond.MatchString(date):

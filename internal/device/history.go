@@ -34,6 +34,16 @@ func (d *core) head() format.Head {
 	return d.verifier.Head.Head()
 }
 
+// HasPassed reports whether a head is on the accepted history. It raises no alarm, since nobody has signed that head.
+func (d *Device) HasPassed(ctx context.Context, other format.Head) (bool, error) {
+	own := d.head()
+	if other.Size == 0 || other.Size >= own.Size {
+		return other == own, nil
+	}
+	then, err := d.history.consistencyProof(ctx, other.Size, own)
+	return err == nil && then.Head() == other, err
+}
+
 // A Horizon is the oldest state that servers still have to keep, snapshots
 // aside. A replay of all that is left starts from it.
 type Horizon struct {

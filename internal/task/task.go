@@ -35,6 +35,8 @@ type Client interface {
 	// Locate uses the policy that the device holds, or a fresh one if that shuts the device out.
 	Locate(ctx context.Context, name string) (Place, error)
 	LocateUnder(ctx context.Context, p *state.Policy, name string) (Place, error)
+	// AskAt calls ask with a path's place, and again if the policy that has come meanwhile may give it another.
+	AskAt(ctx context.Context, name string, ask func(Place) error) error
 	// Names returns what decrypts those in a directory.
 	Names(ctx context.Context, p *state.Policy, dir format.Path) (Names, error)
 
@@ -47,6 +49,8 @@ type Client interface {
 // A Device is the part of device.Device that only reads.
 type Device interface {
 	KnownPolicy() *state.Policy
+	Head() format.Head
+	HasPassed(context.Context, format.Head) (bool, error)
 	Policy(ctx context.Context) (*state.Policy, format.DeviceID, error)
 	Records(ctx context.Context, from, to uint64, visit func(*proof.Record) error) error
 	Read(context.Context, device.ReadRequest) (*device.ReadResult, error)

@@ -117,6 +117,9 @@ func (l *Log) addUnproven(s Stretch) {
 func (l *treeLog) eachInRecords(ctx context.Context, from, to *task.Found) error {
 	w := &Watcher{client: l.Client, path: l.Path, seen: *to, reported: from.Epoch, oldestPolicy: from.Policy.Number, hadLinks: holdsLinks(from)}
 	changes, err := w.changesUpTo(ctx, to.Epoch)
+	for _, s := range w.unreadable {
+		l.addUnproven(s)
+	}
 	for _, change := range slices.Backward(changes) {
 		if !l.visit(change) {
 			return errEnough

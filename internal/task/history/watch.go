@@ -2,12 +2,12 @@ package history
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/task"
@@ -31,6 +31,8 @@ type Watcher struct {
 	reported uint64         // the epoch up to which changes have been returned
 	// oldestPolicy is the number of a policy that was in force at that epoch, or before it.
 	oldestPolicy uint64
+	// unreadable are the last reported stretches in which the path led into a directory that this device could not read, newest first.
+	unreadable []Stretch
 	// linkedWrites are the changes that gave linked files at or below the path their versions.
 	linkedWrites map[format.Stamp]bool
 	// linkedFiles are the IDs of those that addLinkedFiles has come upon since this was last cleared.
@@ -51,7 +53,7 @@ func Watch(ctx context.Context, c Client, path string) (*Watcher, error) {
 			return nil, fault.At("watch", path, err)
 		}
 	}
-	w.reported, w.hadLinks = w.seen.Epoch, holdsLinks(&w.seen)
+	w.reported, w.oldestPolicy, w.hadLinks = w.seen.Epoch, w.seen.Policy.Number, holdsLinks(&w.seen)
 	return w, nil
 }
 
@@ -174,26 +176,36 @@ type watchedEra struct {
 	until uint64 // its last epoch, which can hold changes of the next era too
 }
 
-// eras returns those that may have unreported changes, oldest first. One begins whenever
-// a directory on the way gets readers of its own, or loses them.
+// eras returns those that may have unreported changes, oldest first. One begins whenever a directory on the
+// way gets readers of its own, or loses them. It puts into unreadable those whose keys this device lacks.
 func (w *Watcher) eras(ctx context.Context) ([]watchedEra, error) {
 	var eras []watchedEra
-	policy := w.seen.Policy
+	policy, isReadable := w.seen.Policy, true
 	era := watchedEra{tags: w.seen.Tags, until: w.seen.Epoch}
-	for {
-		eras = slices.Insert(eras, 0, era)
-		if policy.Number <= w.oldestPolicy {
+	for w.unreadable = nil; ; {
+		var (
+			began  uint64
+			before *state.Policy
+			err    error
+		)
+		if policy.Number > w.oldestPolicy {
+			if began, before, err = w.client.LastChangeOfTags(ctx, policy, era.tags, len(w.seen.Tags)); err != nil {
+				return nil, err
+			}
+		}
+		if isReadable {
+			eras = slices.Insert(eras, 0, era)
+		} else if era.until > w.reported {
+			w.unreadable = append(w.unreadable, Stretch{max(began, w.reported) + 1, era.until})
+		}
+		if before == nil || before.Number < w.oldestPolicy {
 			return eras, nil
 		}
-		began, before, err := w.client.LastChangeOfTags(ctx, policy, era.tags, len(era.tags))
-		if err != nil || before == nil || before.Number < w.oldestPolicy {
-			return eras, err
-		}
 		at, err := w.client.LocateUnder(ctx, before, w.path)
-		if err != nil {
+		if err != nil && !w.client.LacksZone(err) {
 			return nil, err
 		}
-		policy = before
+		policy, isReadable = before, err == nil
 		era = watchedEra{tags: at.Tags, until: began + 1}
 	}
 }
@@ -280,16 +292,4 @@ func (w *Watcher) madeDir(ctx context.Context, at format.Path, earlier [][]forma
 		return true, nil
 	}
 	return err == nil && before.Status != format.OK, err
-}
-
-// Bookmark says how far w has reported.
-func (w *Watcher) Bookmark() string { return fmt.Sprintf("%d.%d", w.reported, w.oldestPolicy) }
-
-// GoOnFrom takes a new Watcher back to a bookmark.
-func (w *Watcher) GoOnFrom(bookmark string) error {
-	if _, err := fmt.Sscanf(bookmark, "%d.%d", &w.reported, &w.oldestPolicy); err != nil {
-		return fault.At("watch", w.path, fault.Because(fault.ErrInvalid, "%q is no bookmark", bookmark))
-	}
-	w.hadLinks = true
-	return nil
 }

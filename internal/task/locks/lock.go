@@ -20,7 +20,8 @@ import (
 // A Client is what locks need of one.
 type Client interface {
 	Device() Device
-	Tags(ctx context.Context, path string) (format.Path, error)
+	// TakeAt calls take with a path's tags, and again if those turn out to have been outdated and it has changed nothing.
+	TakeAt(ctx context.Context, path string, take func(format.Path) (changed bool, _ error)) (changed bool, _ error)
 	// ReadLocks reads all locks of one kind on an entry.
 	ReadLocks(ctx context.Context, path string, id format.Stamp, kind format.HoldKind) (*device.ReadResult, error)
 }
@@ -343,8 +344,12 @@ func (l *Lock) set(ctx context.Context, want []format.Range) (changed bool, err 
 	if h != nil {
 		return l.take(ctx, h, old, want)
 	}
-	tags, err := l.client.Tags(ctx, l.where())
-	if err = cmp.Or(err, ctx.Err()); err != nil {
+	return l.client.TakeAt(ctx, l.where(), func(tags format.Path) (bool, error) { return l.takeFirst(ctx, tags, want) })
+}
+
+// takeFirst is take for a lock that holds nothing.
+func (l *Lock) takeFirst(ctx context.Context, tags format.Path, want []format.Range) (changed bool, err error) {
+	if err := ctx.Err(); err != nil {
 		return false, err
 	}
 	d := l.client.Device()

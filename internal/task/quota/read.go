@@ -38,27 +38,27 @@ func All(ctx context.Context, c history.Client) ([]Quota, error) {
 }
 
 // At returns the quotas that would count a file which the client created in dir.
-func At(ctx context.Context, c task.Client, dir string) ([]Quota, error) {
+func At(ctx context.Context, c task.Client, dir string) (quotas []Quota, err error) {
 	_, me, err := c.Device().Policy(ctx)
 	if err != nil {
 		return nil, err
-	}
-	at, err := c.Locate(ctx, dir)
-	if err != nil {
-		return nil, err
-	}
-	over := func(p *state.Policy) []format.QuotaID {
-		ids := p.QuotasOver(at.Tags)
-		if q := p.QuotaLike(&format.Quota{OfUser: true, User: p.Devices[me].User}); q != nil {
-			ids = append(ids, q.ID)
-		}
-		return ids
 	}
 	names := strings.FieldsFunc(dir, func(r rune) bool { return r == '/' })
 	spell := func(_ *state.Policy, above format.Path) (string, error) {
 		return "/" + path.Join(names[:len(above)]...), nil
 	}
-	return read(ctx, c, at.Tags, over, spell)
+	err = c.AskAt(ctx, dir, func(at task.Place) (err error) {
+		over := func(p *state.Policy) []format.QuotaID {
+			ids := p.QuotasOver(at.Tags)
+			if q := p.QuotaLike(&format.Quota{OfUser: true, User: p.Devices[me].User}); q != nil {
+				ids = append(ids, q.ID)
+			}
+			return ids
+		}
+		quotas, err = read(ctx, c, at.Tags, over, spell)
+		return err
+	})
+	return quotas, err
 }
 
 // read reads those that pick chooses from the present policy.
