@@ -71,3 +71,18 @@ func testABookmarkIsGoodOnlyOnItsOwnHistory(t *testing.T) {
 		alice.is(err, want)
 	}
 }
+
+func TestALogOfATreeShowsWhatHeldItsNameForAWhile(t *testing.T) {
+	faketime.Test(t, testALogOfATreeShowsWhatHeldItsNameForAWhile)
+}
+
+func testALogOfATreeShowsWhatHeldItsNameForAWhile(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.perform("mkdir .; mkdir site; mkdir site/www; write site/www/index old")
+	since := alice.view().Epoch()
+	alice.perform("mv site aside; mkdir site; mkdir site/www; write site/www/index brief; rm-r site; mv aside site")
+	want := []string{"rename /docs/site /docs/aside", "mkdir /docs/site/www", "write /docs/site/www/index", "remove /docs/site", "rename /docs/aside /docs/site"}
+	if got, _ := bob.treeLog("/docs/site/www", since); !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -40,7 +40,6 @@ func (w *Watcher) Bookmark() string { return w.watcher.Bookmark() }
 // first. Each is proved to be in the history that this device has accepted. A
 // directory that is moved or removed is one change, even if it is above the path.
 // A write through a hard link outside the path is reported under the name that it used.
-// Of several such writes to one file between two reads, only the last is.
 func (w *Watcher) Next(ctx context.Context) ([]RecentChange, error) {
 	changes, err := w.watcher.Next(ctx)
 	if err != nil {

@@ -61,11 +61,15 @@ func (se *session) blameClock(err error, now time.Time) error {
 		return clockError{err, fmt.Sprintf("it says %s, and the servers say %s. Set it right. If it is right, the servers are expiring history early",
 			formatDate(now), formatDate(se.nodeDate))}
 	}
-	if refusal.OwnDate.IsZero() || !se.evidence.datedEpochs.Disputed(refusal.Retention, now) {
+	if refusal.OwnDate.IsZero() {
 		return err
 	}
-	return clockError{err, fmt.Sprintf("it dated its own work %s while it was ahead of the servers' clocks. Wait until %s, or join as a new device",
-		formatDate(refusal.OwnDate), formatDate(refusal.OwnDate.Add(refusal.Retention/2)))}
+	worked := formatDate(refusal.OwnDate)
+	wayOut := fmt.Sprintf("until %s, or join as a new device", formatDate(refusal.OwnDate.Add(refusal.Retention/2)))
+	if !se.evidence.datedEpochs.Disputed(refusal.Retention, now) { // only a person can know that both clocks were wrong alike
+		return fmt.Errorf("%w. This device and its node dated that work %s. If it was really much earlier, both clocks were fast and nobody has lied: wait %s", err, worked, wayOut)
+	}
+	return clockError{err, fmt.Sprintf("it dated its own work %s while it was ahead of the servers' clocks. Wait %s", worked, wayOut)}
 }
 
 // A clockError is still a bad proof, so the device tries the other nodes, but it

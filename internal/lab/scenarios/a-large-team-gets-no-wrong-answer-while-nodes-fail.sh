@@ -7,8 +7,7 @@ go build -C $team -o $T/team . || exit 2
 # A slow machine gets more time, so that it proves as much.
 for seconds in 25 60 120; do
   rm -rf $T/run
-  FOR=$seconds unshare --net bash -c 'ip link set lo up && exec "$@"' - $team/stage "$FG" $T/team $T/run 3 kill,pause,cut -devices 80 -time ${seconds}s \
-    -open watch-links,changes-links # record/watch-misses-a-write-through-a-link-that-a-chmod-follows shows that bug
+  FOR=$seconds unshare --net bash -c 'ip link set lo up && exec "$@"' - $team/stage "$FG" $T/team $T/run 3 kill,pause,cut -devices 80 -time ${seconds}s
   status=$?
   [ $status = 3 ] || exit $status
 done

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,6 +139,33 @@ func testASlowClientIsToldOfItsClock(t *testing.T) {
 	bob = fixture.Must(client.Open(ctx, options))
 	fixture.Must(bob.Stat(ctx, "/f"))
 	ok(t, bob.Close(ctx))
+}
+
+// To the device this is just what backdated marks look like, so it cannot do without the accusation.
+func TestAClientWhoseNodeWasAsFastIsToldThatClocksMayBeTheCause(t *testing.T) {
+	faketime.Test(t, testAClientWhoseNodeWasAsFastIsToldThatClocksMayBeTheCause)
+}
+
+func testAClientWhoseNodeWasAsFastIsToldThatClocksMayBeTheCause(t *testing.T) {
+	faketime.Parallel(t)
+	c := inproc.Start(t, 1, "alice", "dave", "bob")
+	ctx := patient(t)
+	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
+	signedAt := time.Now().Add(month)
+	stat := func(at time.Time) error {
+		c.HoldNodeClock(0, at)
+		defer c.SetNodeClock(0, 0)
+		bob := fixture.Must(client.Open(ctx, client.Options{Home: c.Home("bob"), NoVouches: true, Clock: func() time.Time { return at }}))
+		_, err := bob.Stat(ctx, "/")
+		return errors.Join(err, bob.Close(ctx))
+	}
+	ok(t, stat(signedAt))
+	awaitExpiry(t, ctx, c, time.Second, "alice")
+
+	if err := stat(signedAt); !errors.Is(err, client.ErrTampering) || !strings.Contains(err.Error(), "both clocks were fast") {
+		t.Errorf("got %v", err)
+	}
+	ok(t, stat(signedAt.Add(time.Second)))
 }
 
 func TestAClientWhoseClockWasFastAccusesNobody(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/task"
 )
@@ -81,8 +82,15 @@ func (l *Log) stateAt(ctx context.Context, epoch uint64) (task.Found, error) {
 func (l *treeLog) eachAfter(ctx context.Context, from task.Found) error {
 	to := l.rest
 	isKnown := from.Answer != nil && to.Answer != nil
+	isUntouched := isKnown && untouched(&from, &to)
+	if isUntouched {
+		var err error
+		if isUntouched, err = l.hasKeptItsWay(ctx, &from, &to); err != nil {
+			return err
+		}
+	}
 	switch length := to.Epoch - from.Epoch; {
-	case isKnown && untouched(&from, &to):
+	case isUntouched:
 	case isKnown && from.Status != format.OK && to.Status != format.OK && length > shortStretch && !l.Exhaustive:
 		l.addUnproven(Stretch{from.Epoch + 1, to.Epoch})
 	case isKnown && length <= watchEpochs:
@@ -105,6 +113,27 @@ func (l *treeLog) eachAfter(ctx context.Context, from task.Found) error {
 	return nil
 }
 
+// hasKeptItsWay reports whether the directories above the path have the same versions in two states. One
+// that was moved aside and back has another, and something else may have been at the path meanwhile.
+func (l *treeLog) hasKeptItsWay(ctx context.Context, from, to *task.Found) (bool, error) {
+	if !slices.Equal(from.Tags, to.Tags) {
+		return false, nil
+	}
+	var ways [2][]format.Stamp
+	for i, epoch := range []uint64{from.Epoch, to.Epoch} {
+		for queries := range slices.Chunk(statsAbove(to.Tags), maxWatchedWay) {
+			reading, err := l.Client.Device().Read(ctx, device.ReadRequest{At: epoch, Queries: queries, ShowsUnprotected: true})
+			if err != nil {
+				return false, err
+			}
+			for _, above := range reading.Found {
+				ways[i] = append(ways[i], above.Entry.Version)
+			}
+		}
+	}
+	return slices.Equal(ways[0], ways[1]), nil
+}
+
 // addUnproven joins a stretch to the later one that it touches.
 func (l *Log) addUnproven(s Stretch) {
 	if last := len(l.Unproven) - 1; last >= 0 && l.Unproven[last].First == s.Last+1 {
@@ -115,7 +144,7 @@ func (l *Log) addUnproven(s Stretch) {
 }
 
 func (l *treeLog) eachInRecords(ctx context.Context, from, to *task.Found) error {
-	w := &Watcher{client: l.Client, path: l.Path, seen: *to, reported: from.Epoch, oldestPolicy: from.Policy.Number, hadLinks: holdsLinks(from)}
+	w := &Watcher{client: l.Client, path: l.Path, seen: *to, reported: from.Epoch, oldestPolicy: from.Policy.Number, hadLinks: hasLinks(&from.Entry)}
 	changes, err := w.changesUpTo(ctx, to.Epoch)
 	for _, s := range w.unreadable {
 		l.addUnproven(s)

@@ -33,11 +33,9 @@ type Watcher struct {
 	oldestPolicy uint64
 	// unreadable are the last reported stretches in which the path led into a directory that this device could not read, newest first.
 	unreadable []Stretch
-	// linkedWrites are the changes that gave linked files at or below the path their versions.
+	// linkedWrites are those that are about to be reported, and that reached the path through names outside it.
 	linkedWrites map[format.Stamp]bool
-	// linkedFiles are the IDs of those that addLinkedFiles has come upon since this was last cleared.
-	linkedFiles map[format.Stamp]bool
-	// hadLinks says that there may have been such files in the epoch that was reported last.
+	// hadLinks says that files with several names may have been at or below the path in the epoch that was reported last.
 	hadLinks bool
 }
 
@@ -53,17 +51,14 @@ func Watch(ctx context.Context, c Client, path string) (*Watcher, error) {
 			return nil, fault.At("watch", path, err)
 		}
 	}
-	w.reported, w.oldestPolicy, w.hadLinks = w.seen.Epoch, w.seen.Policy.Number, holdsLinks(&w.seen)
+	w.reported, w.oldestPolicy, w.hadLinks = w.seen.Epoch, w.seen.Policy.Number, hasLinks(&w.seen.Entry)
 	return w, nil
 }
 
 // look reads the path again and, unless its tags may have changed or it is very deep, the directories above it.
 func (w *Watcher) look(ctx context.Context) (now task.Found, way []format.Entry, err error) {
 	if tags := w.seen.Tags; len(tags) > 1 && len(tags) <= maxWatchedWay {
-		var request device.ReadRequest
-		for depth := len(tags); depth > 0; depth-- {
-			request.Queries = append(request.Queries, format.Query{Kind: format.Stat, Path: tags[:depth]})
-		}
+		request := device.ReadRequest{Queries: append([]format.Query{{Kind: format.Stat, Path: tags}}, statsAbove(tags)...)}
 		reading, err := w.client.Device().Read(ctx, request)
 		if err != nil {
 			return now, nil, err
@@ -81,8 +76,13 @@ func (w *Watcher) look(ctx context.Context) (now task.Found, way []format.Entry,
 	return now, nil, err
 }
 
-// holdsLinks reports whether a file with several names is at or below the path that was asked about.
-func holdsLinks(a *task.Found) bool { return a.Entry.Names != 0 || a.Entry.Linked != 0 }
+// statsAbove asks for the directories above a path, but for the root.
+func statsAbove(tags format.Path) (queries []format.Query) {
+	for depth := len(tags) - 1; depth > 0; depth-- {
+		queries = append(queries, format.Query{Kind: format.Stat, Path: tags[:depth]})
+	}
+	return queries
+}
 
 func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
 	for {
@@ -95,7 +95,7 @@ func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
 			return nil, fault.At("watch", w.path, err)
 		}
 		w.reported = upTo
-		w.hadLinks = upTo < w.seen.Epoch || holdsLinks(&w.seen)
+		w.hadLinks = upTo < w.seen.Epoch || hasLinks(&w.seen.Entry)
 		if len(changes) > 0 {
 			return changes, nil
 		}
@@ -155,7 +155,7 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]Change, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := w.findLinkedWrites(ctx, epoch, records, eras, &names); err != nil {
+	if w.linkedWrites, err = w.findLinkedWrites(ctx, records, eras); err != nil {
 		return nil, err
 	}
 	for _, record := range slices.Backward(records) {

@@ -12,10 +12,9 @@ import (
 )
 
 // judgeWatch demands each change that names a path at or below the watched one, in order, and none that nobody saved.
-// Of the writes to a file there through names outside, it demands the last.
+// Of the writes to a file there through names outside, it demands each.
 func judgeWatch(l *look, states []tree, saves []*Rec) {
-	events, made, outside := l.Events, map[string]bool{}, map[uint64]string{}
-	followed := map[uint64]bool{} // by a change of that file through a name inside
+	events, made := l.Events, map[string]bool{}
 	for i := 1; i < len(saves); i++ {
 		r, epoch := saves[i], saves[i].Place>>24+1
 		isDue := epoch <= l.N[1] || l.K == "changes" && r.Place <= l.lo
@@ -37,23 +36,13 @@ func judgeWatch(l *look, states []tree, saves []*Rec) {
 				events = events[k+1:]
 			}
 			for p, e := range next {
-				if e.kind != 'd' && within(p, l.P) && last[p].id == e.id && last[p].ver != e.ver && h.To == "" {
-					if followed[e.id] = isInside; !isInside {
-						if outside[e.id] = text; !isDue {
-							delete(outside, e.id)
-						}
-					}
+				if isDue && !isInside && e.kind != 'd' && within(p, l.P) && last[p].id == e.id && last[p].ver != e.ver && h.To == "" {
+					rule(l.K+"-links", slices.ContainsFunc(l.Events, func(e string) bool { return isEvent(e, text) }), l.Rec, "it lacks %s", text)
+					break
 				}
 			}
 			last = maps.Clone(next)
 		})
-	}
-	for id, text := range outside {
-		name := l.K + "-links"
-		if followed[id] {
-			name += "-followed"
-		}
-		rule(name, slices.Contains(l.Events, text), l.Rec, "it lacks %s", text)
 	}
 	for _, e := range l.Events {
 		rule(l.K, made[e] || strings.Contains(e, "?"), l.Rec, "nobody saved %s", e)

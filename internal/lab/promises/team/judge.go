@@ -204,7 +204,7 @@ func conclude() (code int) {
 	}
 	for _, k := range slices.Sorted(maps.Keys(verdicts.judged)) {
 		fmt.Printf("%-16s judged %8d broken %d\n", k, verdicts.judged[k], verdicts.broken[k])
-		if verdicts.broken[k] > 0 && !slices.Contains(strings.Split(*openBugs, ","), k) {
+		if verdicts.broken[k] > 0 {
 			code = 1
 		}
 	}
