@@ -324,6 +324,8 @@ func (f *FS) Write(in *WriteRequest, data []byte) (uint32, syscall.Errno) {
 	})
 	if !mapped {
 		f.pages.noteWrite(in, status)
+	} else if n := f.table.node(in.Node); n != nil && status != 0 {
+		f.versions.keepPages(n, data, int64(in.Offset))
 	}
 	if cached && status != 0 {
 		f.pages.dropFailedWrite(in)
@@ -651,12 +653,16 @@ func (f *FS) Release(in *HandleRequest) {
 		f.table.removeHandle(n, in.Handle)
 		n.kernelSize.emptiers = deleteItem(n.kernelSize.emptiers, in.Handle)
 		delete(n.dropped, in.Handle)
-		save := (n.writers == 0 || unmapped) && !n.refused
+		isLast := n.writers == 0
+		save := (isLast || unmapped) && !n.refused
 		f.mu.Unlock()
 		if save {
 			if err := f.saver.save(f.life, n); err != nil {
 				f.saver.keepOrphan(n, err)
 			}
+		}
+		if isLast {
+			f.versions.finishCopy(n)
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()

@@ -31,7 +31,7 @@ func (m *merge) answer(ctx context.Context, q conflict.Question) (bool, error) {
 	case conflict.SameText:
 		return m.isSameText(ctx)
 	case conflict.EndIsFree:
-		return isZero(ctx, m.file, client.Extent{Start: d.kept, End: d.size})
+		return m.isEndFree(ctx)
 	case conflict.ExtendsBase:
 		if d.kept == 0 {
 			return false, nil
@@ -83,6 +83,16 @@ func readParts(ctx context.Context, e client.Extent, contents ...contentReader) 
 	return parts, nil
 }
 
+// isEndFree reports whether no other machine has bytes where the draft has lengthened the file.
+func (m *merge) isEndFree(ctx context.Context) (bool, error) {
+	for _, e := range extentsOutside(client.Extent{Start: m.draft.kept, End: m.draft.size}, m.ownWrites) {
+		if free, err := isZero(ctx, m.file, e); !free || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // isZero reports whether a file has nothing but zeros in an extent, as far as it reaches.
 func isZero(ctx context.Context, file *client.File, e client.Extent) (bool, error) {
 	buffer := make([]byte, min(e.End-e.Start, draftMemory))
@@ -126,13 +136,17 @@ func (m *merge) undoesEarlierTurn(ctx context.Context) (bool, error) {
 	if d.follows == undated {
 		return true, nil
 	}
+	hasLock := len(d.holders)+len(d.employers) > 0
+	if d.replaces != nil && d.replaces.Epoch >= d.follows && !hasLock {
+		return false, nil // An earlier attempt has seen all that can have come first.
+	}
 	var cameFirst bool
 	err := m.client.Log(m.path).EachOfFile(ctx, func(v client.Version) bool {
 		isBase := v.Info.Tree == base.Tree
 		cameFirst = !isBase && v.Epoch <= d.follows
 		return !isBase && !cameFirst
 	})
-	if err != nil || cameFirst || len(d.holders)+len(d.employers) == 0 {
+	if err != nil || cameFirst || !hasLock {
 		return cameFirst, err
 	}
 	return m.mayBeFencedSince(ctx, &base)

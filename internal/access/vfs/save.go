@@ -130,7 +130,7 @@ func (sv *saver) saveOnNewest(ctx context.Context, n *node) error {
 		if err == turns.ErrEndIsLocked {
 			err = cmp.Or(races.unlessOverdue(races.AwaitEnd(ctx)), errBehind)
 		}
-		mayHaveNewerBase := races.Lost == 0 && mayLackBase(err) && !n.isNew && n.draft != nil && n.draft.merges()
+		mayHaveNewerBase := races.Lost == 0 && mayLackBase(err) && !n.isNew && n.draft != nil && (n.draft.merges() || n.draft.isBare())
 		if err != errBehind && !mayHaveNewerBase {
 			return err
 		}
@@ -271,6 +271,7 @@ type outcome struct {
 
 // noteCommitted makes content n's saved version, or keeps the old bytes if that is nil. The caller holds n's lock.
 func (sv *saver) noteCommitted(n *node, content *client.Content, saved outcome) {
+	sv.versions.finishCopy(n)
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	if n.gone {
@@ -287,12 +288,12 @@ func (sv *saver) noteCommitted(n *node, content *client.Content, saved outcome) 
 	if n.draft.isRewrite() {
 		sv.table.forgetOrphanedLoss(n)
 	}
-	n.dropDraft()
 	n.changed = sv.table.next()
 	n.checked = time.Now()
 	for _, sibling := range sv.table.siblings(n) {
-		sibling.missed = n.changed
+		sibling.noteMissed(n.changed, n.draft)
 	}
+	n.dropDraft()
 }
 
 // learnEnclosure comes after an entry's first save, which was at a path. Until then its directory

@@ -25,6 +25,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/blocks"
+	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/mesh"
 	"forkguard.dev/forkguard/internal/server/raftlog"
@@ -156,6 +157,8 @@ func Start(c Config) (_ *Node, err error) {
 		IndexMemory:    c.TreeMemory / heap.TreePerIndex,
 		History:        history{n},
 		Cluster:        uint64(n.cluster.ID),
+		Origin:         disks.Origin(n.cluster.Origin),
+		TakenOver:      n.takenOver(),
 		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
 		Voters:         n.voters,
 		CatchUp:        func() error { return n.Frontend().Freshen() },
@@ -419,7 +422,8 @@ func (s Stats) Drained() bool {
 }
 
 func (s Stats) cannotDrain() bool {
-	return (s.Blocks.DiskHangs || s.Log.DiskFails) && !s.History.Needed && !s.Blocks.LastWithS3
+	hasOnlyADiskThatIsOut := s.Blocks.Blocks == 0 && s.disksOut() != "" && !slices.Contains(s.Log.Voters, s.ID)
+	return (s.Blocks.DiskHangs || s.Log.DiskFails || hasOnlyADiskThatIsOut) && !s.History.Needed && !s.Blocks.LastWithS3
 }
 
 // Ready reports whether the node serves, and could take the place of another that is lost.
