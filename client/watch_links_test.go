@@ -126,3 +126,27 @@ func hasLinesInOrder(got, want []string) bool {
 	}
 	return len(want) == 0
 }
+
+func TestALogOfATreeFindsALinkAmongManyRemovals(t *testing.T) {
+	faketime.Test(t, testALogOfATreeFindsALinkAmongManyRemovals)
+}
+
+func testALogOfATreeFindsALinkAmongManyRemovals(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.perform("mkdir .; mkdir in; write outside old; ln outside in/linked")
+	const files = 300
+	var writes, removals []client.Change
+	for i := range files {
+		name := fmt.Sprint("/docs/in/f", i)
+		writes, removals = append(writes, client.Write(name, nil, none)), append(removals, client.Remove(name))
+	}
+	since := alice.apply(writes...).Epoch
+	alice.perform("write outside new")
+	alice.apply(removals...)
+	alice.perform("rm in/linked")
+
+	got, _ := bob.treeLog("/docs/in", since)
+	if len(got) != files+2 || got[0] != "write /docs/outside" {
+		t.Errorf("%d changes, of which the first is %q", len(got), got[0])
+	}
+}

@@ -10,7 +10,8 @@ the end of a stretch. Several earlier fixes had added more states to look at, an
 
 **The fix.** The trace of a name, on which `log` rests, has every change that reached it. The watcher now traces each name in the tree that may have been
 linked, from when it was last there, for as long as its versions are writes of the stretch. So it reports each such write, and not only the last. It goes by
-tags, where it used to decrypt and list names. It does nothing unless the tree held a link or got one; before, a link anywhere set it to work.
+tags, where it used to decrypt and list names. It reads the state before a rename or a removal only if that path held a link at the stretch's start, or has got one since.
+Before, one link anywhere had it do so for each.
 
 | not chosen | why |
 | --- | --- |
@@ -22,5 +23,5 @@ The second way can also report a write that came just before its file was moved 
 **The test.** `TestEachWriteThroughAnOutsideLinkIsReported` makes random writes, links, renames and removals, one or many in an update. The team's recorder now
 demands each such write, and has lost its flag for excusing them.
 
-**The cost.** One request for each epoch that wrote a linked file in the tree, and one for each rename into a tree that has no links. Both come only in
+**The cost.** One request for each epoch that wrote a linked file in the tree, and one for each rename into the tree. Both come only in
 stretches that the watcher reads anyway.

@@ -4,11 +4,13 @@ package history
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/device/plain"
 	"forkguard.dev/forkguard/internal/task"
 )
@@ -98,4 +100,28 @@ func statAt(ctx context.Context, c Client, epoch uint64, tags format.Path) (*sta
 		return nil, err
 	}
 	return &reading.Found[0], nil
+}
+
+// statAll answers any number of Stat queries about an epoch, with nil where nothing is. It shows what
+// was not yet protected, and so is only for what rests on vouches anyway, as a watcher's lines do.
+func statAll(ctx context.Context, c Client, epoch uint64, queries []format.Query) (found []*state.Child, _ error) {
+	for perRead := format.MaxQueries / 4; len(found) < len(queries); {
+		page := queries[len(found):min(len(found)+perRead, len(queries))]
+		reading, err := c.Device().Read(ctx, device.ReadRequest{At: epoch, Queries: page, ShowsUnprotected: true})
+		if errors.Is(err, fault.ErrTooLarge) && len(page) > 1 {
+			perRead = len(page) / 2
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, a := range reading.Found {
+			var child *state.Child
+			if a.Status == format.OK {
+				child = &state.Child{Entry: a.Entry, Tree: a.Tree}
+			}
+			found = append(found, child)
+		}
+	}
+	return found, nil
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/task"
 )
@@ -119,19 +119,13 @@ func (l *treeLog) hasKeptItsWay(ctx context.Context, from, to *task.Found) (bool
 	if !slices.Equal(from.Tags, to.Tags) {
 		return false, nil
 	}
-	var ways [2][]format.Stamp
-	for i, epoch := range []uint64{from.Epoch, to.Epoch} {
-		for queries := range slices.Chunk(statsAbove(to.Tags), maxWatchedWay) {
-			reading, err := l.Client.Device().Read(ctx, device.ReadRequest{At: epoch, Queries: queries, ShowsUnprotected: true})
-			if err != nil {
-				return false, err
-			}
-			for _, above := range reading.Found {
-				ways[i] = append(ways[i], above.Entry.Version)
-			}
-		}
+	before, err := statAll(ctx, l.Client, from.Epoch, statsAbove(from.Tags))
+	if err != nil {
+		return false, err
 	}
-	return slices.Equal(ways[0], ways[1]), nil
+	after, err := statAll(ctx, l.Client, to.Epoch, statsAbove(to.Tags))
+	isSame := func(a, b *state.Child) bool { return a != nil && b != nil && a.Entry.Version == b.Entry.Version }
+	return slices.EqualFunc(before, after, isSame), err
 }
 
 // addUnproven joins a stretch to the later one that it touches.

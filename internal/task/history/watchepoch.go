@@ -56,14 +56,13 @@ func (s *linkSearch) findWritesOfEpoch(ctx context.Context, e *epochSoFar, part 
 		return nil
 	}
 	sources := sourcesOf(part, e.namings)
-	var linkedFiles map[format.Stamp]bool
+	linkedFiles, err := s.linkedFilesAt(ctx, e.before, sources)
+	if err != nil || len(linkedFiles) == 0 && !slices.ContainsFunc(e.namings, isLink) {
+		return err
+	}
 	for i := range e.writes {
 		w := &e.writes[i]
-		err := s.lookUp(ctx, e, w)
-		if err == nil && w.linkedFile != 0 && linkedFiles == nil {
-			linkedFiles, err = s.linkedFilesAt(ctx, e.before, sources)
-		}
-		if err != nil {
+		if err := s.lookUp(ctx, e, w); err != nil {
 			return err
 		}
 		hasSameSource := len(w.sources) > 0 && slices.ContainsFunc(sources, w.sources[0].Within)
