@@ -76,6 +76,9 @@ func options(dir, name string) store.Options {
 // call. Only new and damaged blocks are fetched, and if it fails the old backup stays good.
 // It fails unless the cluster's history goes on from the old backup's. With ErrIncomplete it has finished.
 func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err error) {
+	if err := durable.MkdirAll(j.Dir, 0o700); err != nil {
+		return s, err
+	}
 	store, err := pack.Open(vfs.Default, filepath.Join(j.Dir, "blocks")) // its lock keeps other jobs out
 	if err != nil {
 		return s, err
@@ -227,7 +230,7 @@ func replace(dir, with string) error {
 	if err := durable.Rename(with, dir); err != nil {
 		return err
 	}
-	return os.RemoveAll(dir + ".old")
+	return cmp.Or(os.RemoveAll(dir+".old"), durable.SyncDir(filepath.Dir(dir)))
 }
 
 const askAgainAfter = 500 * time.Millisecond

@@ -62,7 +62,10 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	defer source.Close()
 	scratch := options(data, scratchLedger)
 	scratch.Blocks = coldBlocksIn(source)
-	defer os.RemoveAll(scratch.Dir)
+	if err := durable.MkdirAll(data, 0o700); err != nil {
+		return s, err
+	}
+	defer func() { err = cmp.Or(err, os.RemoveAll(scratch.Dir), durable.SyncDir(data)) }() // or a loss of power could bring it back
 	l, err := j.openCopy(ctx, scratch)
 	if err != nil {
 		return s, err
@@ -112,7 +115,7 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 			return s, err
 		}
 	}
-	return s, cmp.Or(os.Remove(marker), durable.SyncDir(data))
+	return s, os.Remove(marker)
 }
 
 // roomOnDisks fails unless the further disks are ready and empty. The restored node would free the blocks of a later history as garbage.
