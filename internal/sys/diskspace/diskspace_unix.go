@@ -14,5 +14,5 @@ func Of(path string) (free, size int64) {
 	if syscall.Statfs(path, &disk) != nil || disk.Blocks == 0 {
 		return 0, 0
 	}
-	return int64(disk.Bavail) * int64(disk.Bsize), int64(disk.Blocks) * int64(disk.Bsize)
+	return int64(disk.Bavail) * unit(&disk), int64(disk.Blocks) * unit(&disk)
 }
