@@ -227,7 +227,7 @@ func (s *Store) send(ctx context.Context, b *outgoing) error {
 	if err != nil {
 		return nil // another owner will find that this one has none
 	}
-	if err := s.putObject(ctx, b.Hash, block, b.kept); err != nil {
+	if err := s.putObject(ctx, b.Hash, block, b.kept, b.Used); err != nil {
 		return err
 	}
 	if b.kept == 0 { // each owner uploads such a block, so a restore would triple the bucket until the next sweep

@@ -118,10 +118,15 @@ func (s *Store) recordFirst(ctx context.Context) error {
 
 // checkOwner fails unless all that is in the object store belongs to this node's history.
 func (s *Store) checkOwner(ctx context.Context) error {
+	return s.checkRecords(ctx, s.remote.Bucket, true)
+}
+
+// checkRecords fails if a place has the record of another history. That of another file system counts only if any does.
+func (s *Store) checkRecords(ctx context.Context, place *bucket.Bucket, ofAnyFS bool) error {
 	if s.History == nil {
 		return nil
 	}
-	records, err := s.remote.Records(ctx)
+	records, err := place.Records(ctx)
 	if err != nil {
 		return err
 	}
@@ -139,8 +144,9 @@ func (s *Store) checkOwner(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if r.FS != fs || isOfAnother(r, s.Cluster) || !held {
-			foreign = append(foreign, s.remote.RecordKey(r))
+		isCopy := r.FS == fs && (isOfAnother(r, s.Cluster) || !held)
+		if isCopy || r.FS != fs && ofAnyFS {
+			foreign = append(foreign, place.RecordKey(r))
 		}
 	}
 	if len(foreign) > 0 {

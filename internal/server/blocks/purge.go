@@ -3,11 +3,13 @@ package blocks
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
@@ -44,17 +46,40 @@ func (s *Store) Erase(ctx context.Context, some []format.Hash) error {
 	if s.remote == nil {
 		return err
 	}
-	return errors.Join(err, s.eraseObjects(ctx, some))
+	err = errors.Join(err, s.eraseObjects(ctx, s.remote.Bucket, some))
+	for _, p := range s.remote.places.former {
+		if failure := s.eraseFromFormerPlace(ctx, p, some); failure != nil {
+			err = errors.Join(err, fmt.Errorf("in the former bucket %s at %s: %w", p.Bucket, p.Endpoint, failure))
+		}
+	}
+	return err
 }
 
-func (s *Store) eraseObjects(ctx context.Context, blocks []format.Hash) error {
-	if err := s.checkOwner(ctx); err != nil { // or a trial on a restored copy would take the original's blocks
+// eraseFromFormerPlace leaves a store alone that has been copied to the present one, as fromFormerPlace does.
+func (s *Store) eraseFromFormerPlace(ctx context.Context, p formerPlace, blocks []format.Hash) error {
+	hasMoved, err := s.remote.HasStamp(ctx, p.record().Hash)
+	if err != nil || hasMoved && p.Endpoint != s.S3.Endpoint {
+		return err
+	}
+	if err := s.eraseObjects(ctx, p.store, blocks); !errors.Is(err, bucket.ErrNoBucket) {
+		return err
+	}
+	return nil
+}
+
+// eraseObjects spares a place that a copy of this file system uses, or a trial on that copy would take the original's blocks.
+// Another file system has none of these, since no two share a key.
+func (s *Store) eraseObjects(ctx context.Context, place *bucket.Bucket, blocks []format.Hash) error {
+	if err := s.checkRecords(ctx, place, false); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	for _, h := range blocks {
-		group.Go(func() error { return s.remote.Erase(ctx, h) })
+		group.Go(func() error { return place.Erase(ctx, h) })
 	}
 	return group.Wait()
 }
+
+// TakeNewDisk reports whether a further disk has come with blocks since its last call. That may have missed purges.
+func (s *Store) TakeNewDisk() bool { return s.hasNewDisk.Swap(false) }

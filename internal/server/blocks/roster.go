@@ -59,6 +59,7 @@ func (s *Store) callRoll(before []disks.ID) (now []disks.ID) {
 		now = append(now, d.ID)
 		if d.Blocks > 0 && !slices.Contains(before, d.ID) {
 			s.noteArrival([]pack.Block{{Used: time.Unix(1, 0)}}) // it may have missed sweeps
+			s.hasNewDisk.Store(true)
 		}
 	}
 	if slices.ContainsFunc(before, func(id disks.ID) bool { return !slices.Contains(now, id) }) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +33,7 @@ type remote struct {
 	receipts *pack.Store // the outbox's
 	trash    localTrash
 	places   *places
+	late     lateUploads
 	failing  atomic.Bool                   // from when offloading fails until any upload works
 	putTime  atomic.Int64                  // what the upload of a small block has lately taken
 	recorded atomic.Pointer[bucket.Record] // the last that this node wrote
@@ -132,12 +133,12 @@ func (s *Store) putRemote(ctx context.Context, blocks []pack.Block) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	for _, b := range blocks {
-		group.Go(func() error { return s.putObject(ctx, b.Hash, b.Data, 0) })
+		group.Go(func() error { return s.putObject(ctx, b.Hash, b.Data, 0, time.Now()) })
 	}
 	return group.Wait()
 }
 
-func (s *Store) putObject(ctx context.Context, h format.Hash, block []byte, entry uint64) error {
+func (s *Store) putObject(ctx context.Context, h format.Hash, block []byte, entry uint64, used time.Time) error {
 	if s.IsPurged(h) {
 		return nil
 	}
@@ -145,7 +146,13 @@ func (s *Store) putObject(ctx context.Context, h format.Hash, block []byte, entr
 		return err
 	}
 	began := time.Now()
-	if err := s.remote.Put(ctx, h, block, entry); err != nil {
+	if began.Sub(used) <= s.timing.markError+s.timing.repairGap {
+		used = began
+	} else {
+		s.remote.late.add(used, began)
+		defer func() { s.remote.late.add(used, time.Now()) }() // one that fails may have been carried out
+	}
+	if err := s.remote.PutAsOf(ctx, h, block, entry, used); err != nil {
 		return err
 	}
 	if usual := &s.remote.putTime; len(block) <= pack.Small {
@@ -205,6 +212,10 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	unusedSince = unusedSince.Add(jump.Truncate(time.Second) - s.timing.markError)
 	sweep := bucket.Sweep{Bucket: s.remote.Bucket, UnusedSince: unusedSince, Skew: skew}
 	sweep.Live = func(h format.Hash) bool { return !s.IsPurged(h) && live(h) }
+	sweep.Spared = s.oldestSpared.note
+	if used, isAny := s.remote.late.oldestSince(unusedSince); isAny { // the node that sweeps its part may not have come to it
+		s.oldestSpared.note(used)
+	}
 	sweep.LocalTrash = &s.remote.trash
 	s.remote.trash.sweeping.Lock()
 	defer s.remote.trash.sweeping.Unlock()
@@ -218,11 +229,10 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 			s.leftGarbage.Store(true)
 		}
 	}
-	for _, waiting := range []iter.Seq[pack.Info]{s.disk.All(), s.remote.trash.All()} {
-		for b := range waiting {
-			if b.Used.Before(unusedSince) {
-				sweep.Left(b.Hash)
-			}
+	s.freeWaiting(live, unusedSince)
+	for b := range s.remote.trash.All() {
+		if b.Used.Before(unusedSince) {
+			sweep.Left(b.Hash)
 		}
 	}
 	for cached := range s.remote.cache.All() { // of the parts that other nodes sweep, too
@@ -232,15 +242,32 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	}
 	group, parts := errgroup.WithContext(ctx)
 	group.SetLimit(4)
+	s.checkSameStore() // which asks the other nodes, if that is due
+	share := s.Share()
 	for part := range 256 {
-		if s.sweepsPart(byte(part)) {
+		if share.Has(byte(part)) {
 			group.Go(func() error { return sweep.Run(parts, byte(part)) })
 		}
 	}
-	if err := errors.Join(group.Wait(), s.wipeLocalCopies(ctx)); err != nil || !s.sweepsPart(0) {
+	if err := errors.Join(group.Wait(), s.wipeLocalCopies(ctx)); err != nil || !share.Has(0) {
 		return err
 	}
 	return s.remote.Tidy(ctx)
+}
+
+// freeWaiting drops the garbage that has yet to be uploaded, which a full store would never take.
+// Whoever has been told since that such a block is saved has had it uploaded, or has brought it here again.
+func (s *Store) freeWaiting(live func(format.Hash) bool, unusedSince time.Time) {
+	for b := range s.disk.All() {
+		switch {
+		case !b.Used.Before(unusedSince) || live(b.Hash):
+		case s.disk.Free(b.Hash, unusedSince.Add(-1)):
+			s.counts.swept.Add(1)
+			s.wantRepair() // which compacts
+		case s.disk.Has(b.Hash):
+			s.leftGarbage.Store(true)
+		}
+	}
 }
 
 func (s *Store) wipeLocalCopies(ctx context.Context) error {
@@ -249,9 +276,18 @@ func (s *Store) wipeLocalCopies(ctx context.Context) error {
 	return diskError(errors.Join(s.disk.Wipe(ctx, s.pace), s.remote.cache.Wipe(ctx, s.pace), s.remote.trash.Wipe(ctx, s.pace)))
 }
 
-func (s *Store) sweepsPart(part byte) bool {
-	homes := s.members.Load().ranked(format.Hash{part})
-	return len(homes) > 0 && s.isSelf(homes[0])
+// Share returns the parts of the object store that this node sweeps, or none if it has no such store.
+// It stands in for each node that has never shown the same store. Two may sweep one part.
+func (s *Store) Share() (share bucket.Share) {
+	members := s.members.Load()
+	for part := 0; s.remote != nil && part < 256; part++ {
+		homes := members.ranked(format.Hash{byte(part)})
+		first := slices.IndexFunc(homes, func(n *format.Node) bool { return s.isSelf(n) || s.remote.comparison.sharesStore(n.ID) })
+		if first >= 0 && s.isSelf(homes[first]) {
+			share.Add(byte(part))
+		}
+	}
+	return share
 }
 
 // examineBucket also notes whether the bucket has versioning.

@@ -28,13 +28,20 @@ var (
 
 // A storeComparison is what the other nodes have last said of their object stores.
 type storeComparison struct {
-	mu       sync.Mutex
-	view     atomic.Pointer[membership] // whose nodes were asked
-	outvoted atomic.Bool
-	unproven atomic.Bool                // it would be outvoted, if each other endpoint that no probe has reached were another store
-	answered atomic.Bool                // by any node, since the start
-	probed   sync.Map                   // from a format.NodeID to its probeResult
-	shared   atomic.Pointer[membership] // the last in which another active node had S3
+	mu          sync.Mutex
+	view        atomic.Pointer[membership] // whose nodes were asked
+	outvoted    atomic.Bool
+	unproven    atomic.Bool                // it would be outvoted, if each other endpoint that no probe has reached were another store
+	answered    atomic.Bool                // by any node, since the start
+	probed      sync.Map                   // from a format.NodeID to its probeResult
+	hasSameName sync.Map                   // from a format.NodeID to its last answer
+	shared      atomic.Pointer[membership] // the last in which another active node had S3
+}
+
+func (c *storeComparison) sharesStore(id format.NodeID) bool {
+	isSame, _ := c.hasSameName.Load(id)
+	probed, isProbed := c.probed.Load(id)
+	return isSame == true && (!isProbed || probed.(probeResult).isSeen)
 }
 
 // A probeResult holds until that node restarts.
@@ -133,6 +140,9 @@ func (s *Store) compareStores() {
 			err := s.pool.Call(ctx, &n, blockrpc.KindStore, 0, nil, &name)
 			if err == nil && name != (format.Hash{}) && n.State == format.NodeActive {
 				s.remote.comparison.shared.Store(v)
+			}
+			if err == nil {
+				s.remote.comparison.hasSameName.Store(n.ID, name == own)
 			}
 			switch {
 			case err != nil:

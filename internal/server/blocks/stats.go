@@ -18,6 +18,7 @@ type Stats struct {
 	OtherStore    bool  // its bucket or prefix is not that of most nodes, so it uploads nothing
 	LastWithS3    bool  // it is leaving, and cannot be drained until an active node has S3
 	Unversioned   bool  // its bucket has no versioning, so nothing is freed there
+	StoreRefuses  bool  // see bucket.Bucket.RefusesWrites
 	NodesDown     int
 	Disks         []disks.Disk // the further ones
 
@@ -48,6 +49,7 @@ func (s *Store) Stats() Stats {
 		OtherStore:   s.remote != nil && s.remote.comparison.outvoted.Load(),
 		LastWithS3:   s.lastWithS3(),
 		Unversioned:  s.remote != nil && s.remote.unversioned.Load(),
+		StoreRefuses: s.remote != nil && s.remote.RefusesWrites(),
 		Refilling:    s.isRefilling(),
 		RepairRounds: c.rounds.Load(), Unsettled: c.unsettled.Load(), Asked: c.asked.Load(), Copied: c.copied.Load(),
 		HandedOff: c.handedOff.Load(), Scrubbed: c.scrubbed.Load(), Damaged: s.disk.Damaged() + c.damagedObjects.Load(), Swept: c.swept.Load(),

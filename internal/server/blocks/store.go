@@ -112,7 +112,9 @@ type Store struct {
 
 	freed         freed
 	leftGarbage   atomic.Bool
-	oldestArrival atomic.Int64 // in Unix nanoseconds
+	oldestArrival earliest
+	oldestSpared  earliest
+	hasNewDisk    atomic.Bool
 
 	timing         timing
 	watcher        watcher

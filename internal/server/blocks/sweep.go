@@ -26,6 +26,7 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 
 	defer s.cache.InvalidateAll() // which may hold the garbage of other nodes
 	s.leftGarbage.Store(false)
+	s.oldestSpared.take()
 	defer func() {
 		if !s.disk.WholeSince(unusedSince.Add(-1)) {
 			s.leftGarbage.Store(true)
@@ -63,21 +64,16 @@ func (s *Store) LeftGarbage() bool { return s.leftGarbage.Load() }
 
 // TakeOldestArrival returns the earliest last use of the blocks that have been put on the disk since its last call, or zero.
 // A node that has yet to sweep can send garbage.
-func (s *Store) TakeOldestArrival() time.Time {
-	if nanos := s.oldestArrival.Swap(0); nanos != 0 {
-		return time.Unix(0, nanos)
-	}
-	return time.Time{}
-}
+func (s *Store) TakeOldestArrival() time.Time { return s.oldestArrival.take() }
 
 func (s *Store) noteArrival(blocks []pack.Block) {
 	for _, b := range blocks {
-		used := b.Used.UnixNano()
-		for old := s.oldestArrival.Load(); old == 0 || used < old; old = s.oldestArrival.Load() {
-			s.oldestArrival.CompareAndSwap(old, used)
-		}
+		s.oldestArrival.note(b.Used)
 	}
 }
+
+// TakeOldestSpared returns the earliest last use of the garbage that the last Sweep may have spared for its late upload, or zero.
+func (s *Store) TakeOldestSpared() time.Time { return s.oldestSpared.take() }
 
 // SweepMargin is how long before unusedSince a use may be, and yet make Sweep spare its block.
 func (s *Store) SweepMargin() time.Duration {

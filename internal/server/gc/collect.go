@@ -35,6 +35,10 @@ type Blocks interface {
 	LeftGarbage() bool
 	// TakeOldestArrival returns the earliest last use of the blocks that have come since its last call, or zero.
 	TakeOldestArrival() time.Time
+	// TakeOldestSpared returns the earliest last use of the garbage that the last Sweep may have taken for newer, or zero.
+	TakeOldestSpared() time.Time
+	// Share returns the parts of an object store that Sweep now takes.
+	Share() bucket.Share
 	// LacksVersioning reports whether Sweep would fail with bucket.ErrUnversioned.
 	LacksVersioning(ctx context.Context) bool
 }
@@ -121,6 +125,7 @@ func (c *Collector) Run(ctx context.Context) {
 	}
 	var err error       // of the last round
 	var tried time.Time // when that began
+	var triedShare bucket.Share
 	for ; ctx.Err() == nil; sleep(ctx, pollEvery) {
 		c.pruneCooled(ctx)
 		policy := c.Ledger.History.Tip().State.Policy
@@ -131,12 +136,15 @@ func (c *Collector) Run(ctx context.Context) {
 		}
 		// The first round frees no blocks, so it comes early and stands for no other.
 		first, wait := c.last.size == 0, s.gap()
-		if first || c.Failing.Load() {
+		// Nobody has swept the parts that this node has taken over, and a purge need not wait a whole period for that.
+		share := c.Blocks.Share()
+		owesSweep := share != triedShare && c.formerSweep().size > 0
+		if first || owesSweep || c.Failing.Load() {
 			wait = min(wait, retryAfter)
 		}
 		hasExpired := c.Ledger.History.Horizon() > 1 // so a repair, or the removal of a snapshot, can still make garbage
 		hasRounds := policy.Collects() || hasExpired || s != scheduleOf(policy)
-		if !hasRounds || time.Since(ended) < wait || !first && !s.latest(now).After(done) {
+		if !hasRounds || time.Since(ended) < wait || !first && !owesSweep && !s.latest(now).After(done) {
 			continue
 		}
 		// That can last for months, so the round is not repeated until it can do more, or the next is due.
@@ -149,7 +157,7 @@ func (c *Collector) Run(ctx context.Context) {
 		if ended, tried = time.Now(), now; err != nil && ctx.Err() == nil {
 			c.Logger.Warn("cannot collect garbage for now", "error", err)
 		} else if err == nil && !first {
-			done = c.noteDone(now)
+			done, triedShare = c.noteDone(now), share
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/skip"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/gc"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
@@ -32,6 +33,10 @@ func (stopper) SweepMargin() time.Duration { return 0 }
 func (stopper) LeftGarbage() bool { return false }
 
 func (stopper) TakeOldestArrival() time.Time { return time.Time{} }
+
+func (stopper) TakeOldestSpared() time.Time { return time.Time{} }
+
+func (stopper) Share() bucket.Share { return bucket.Share{} }
 
 func (stopper) LacksVersioning(context.Context) bool { return false }
 

@@ -27,6 +27,14 @@ func (g *growth) sizeBy(t time.Time) uint64 {
 	return (*g)[0].size
 }
 
+// since returns the time of the size that sizeBy has last found.
+func (g growth) since() time.Time {
+	if len(g) == 0 {
+		return time.Time{}
+	}
+	return g[0].by
+}
+
 // atLatest holds a time back to when the history was first seen with some size.
 func (g growth) atLatest(t time.Time, size uint64) time.Time {
 	first := slices.IndexFunc(g, func(s sighting) bool { return s.size >= size })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,7 @@ import (
 func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, horizon uint64) (freed int, err error) {
 	margin := c.Blocks.SweepMargin()
 	idleSince, endsSlowdown := c.slowdown.limit(unusedSince.Add(-margin))
-	idle := c.growth.sizeBy(idleSince)
+	idle, idleBy := c.growth.sizeBy(idleSince), c.growth.since()
 	reached, kept := min(c.Ledger.Pruner.PrunedTo(), c.Ledger.History.SavedHorizon()), rootWalk(c.keptContents)
 	// While the horizon is warm, the ledger keeps the states that lead to it from a checkpoint. If it has come to rest, so would their files.
 	isAtRest := horizon == c.Ledger.History.Horizon()
@@ -34,9 +35,16 @@ func (c *Collector) sweepExpired(ctx context.Context, unusedSince time.Time, hor
 		}
 	}
 	unusedSince = c.slowdown.before.atLatest(idleSince, reached).Add(margin)
+	// What the node has freed in its own parts is garbage in those that it has taken over too.
+	if former := c.formerSweep(); former.unusedSince.Before(c.last.time) && former.size > idle {
+		idle, idleBy = former.size, former.unusedSince
+		unusedSince = slices.MaxFunc([]time.Time{unusedSince, former.unusedSince.Add(margin)}, time.Time.Compare)
+	}
 	succeeded := c.beginSweep(unusedSince.Add(-margin))
 	freed, err = c.sweep(ctx, unusedSince, kept)
-	if err == nil && !c.Blocks.LeftGarbage() {
+	if spared := c.Blocks.TakeOldestSpared(); err == nil && !spared.IsZero() && idle > 0 && spared.Before(idleBy) {
+		c.forgetSweep()
+	} else if err == nil && !c.Blocks.LeftGarbage() {
 		succeeded(min(reached, idle))
 	}
 	if endsSlowdown && (err == nil || errors.Is(err, bucket.ErrUnversioned)) {

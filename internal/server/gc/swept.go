@@ -11,15 +11,17 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // A sweptRecord says what the last complete sweep has shown. See journal/sweeps-that-a-purge-waits-for.md.
 type sweptRecord struct {
-	size        uint64      // it left no version that was replaced before this size, but those of the snapshots
-	snapshots   []uint64    // their sizes
-	history     format.Head // that the sizes are of
-	unusedSince time.Time   // a block that was last used before this, and arrives later, may be garbage that it has missed
+	size        uint64       // it left no version that was replaced before this size, but those of the snapshots
+	snapshots   []uint64     // their sizes
+	history     format.Head  // that the sizes are of
+	unusedSince time.Time    // a block that was last used before this, and arrives later, may be garbage that it has missed
+	share       bucket.Share // the parts of the object store that it took
 }
 
 func (r *sweptRecord) Code(c *codec.Coder) {
@@ -30,6 +32,9 @@ func (r *sweptRecord) Code(c *codec.Coder) {
 	codec.Int(c, &nanos)
 	if c.Reading() {
 		r.unusedSince = time.Unix(0, nanos)
+	}
+	if c.More(r.share != bucket.Share{}) {
+		c.Fixed(r.share[:])
 	}
 }
 
@@ -85,19 +90,45 @@ func (c *Collector) checkSwept() uint64 {
 		s.arrival = t
 	}
 	if s.record.size > 0 && !s.arrival.IsZero() && s.arrival.Before(s.record.unusedSince) {
-		s.record = sweptRecord{}
-		if err := os.Remove(c.SweptFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			c.Logger.Warn("cannot record that garbage may have arrived", "error", err)
-		}
+		c.dropRecord()
+	}
+	if !s.record.covers(c.Blocks.Share()) {
+		return 0
 	}
 	return s.record.under(c.Ledger.History.Tip().State.Policy)
+}
+
+func (r *sweptRecord) covers(share bucket.Share) bool { return r.share.And(share) == share }
+
+// formerSweep returns the record if it fails only because the node has since taken over parts of the object store, and else a zero one.
+func (c *Collector) formerSweep() sweptRecord {
+	c.swept.mu.Lock()
+	defer c.swept.mu.Unlock()
+	if c.checkSwept(); c.swept.record.covers(c.Blocks.Share()) {
+		return sweptRecord{}
+	}
+	return c.swept.record
+}
+
+// forgetSweep is for a record that a later sweep has shown to be wrong.
+func (c *Collector) forgetSweep() {
+	c.swept.mu.Lock()
+	defer c.swept.mu.Unlock()
+	c.dropRecord()
+}
+
+func (c *Collector) dropRecord() {
+	c.swept.record = sweptRecord{}
+	if err := os.Remove(c.SweptFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.Logger.Warn("cannot record that garbage may have arrived", "error", err)
+	}
 }
 
 // beginSweep returns the function to call if the sweep leaves no version that was replaced before some size.
 func (c *Collector) beginSweep(unusedSince time.Time) (succeeded func(size uint64)) {
 	history := c.Ledger.History
 	_, saved := history.SavedLimitsAndPolicy()
-	newest := history.Tip().State.Policy
+	newest, share := history.Tip().State.Policy, c.Blocks.Share()
 	c.swept.mu.Lock()
 	defer c.swept.mu.Unlock()
 	c.checkSwept()
@@ -106,7 +137,7 @@ func (c *Collector) beginSweep(unusedSince time.Time) (succeeded func(size uint6
 		c.swept.mu.Lock()
 		defer c.swept.mu.Unlock()
 		size = max(size, c.checkSwept())
-		c.swept.record = sweptRecord{size, snapshotSizes(saved, newest), history.Head(history.Saved()), unusedSince}
+		c.swept.record = sweptRecord{size, snapshotSizes(saved, newest), history.Head(history.Saved()), unusedSince, share.And(c.Blocks.Share())}
 		if c.checkSwept() <= 1 {
 			return
 		}

@@ -9,17 +9,27 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 )
 
 // emptyStore has no blocks, and says what a test has set.
 type emptyStore struct {
 	Blocks
-	isGarbageLeft bool
-	arrival       time.Time
+	isGarbageLeft   bool
+	arrival, spared time.Time
+	share           bucket.Share
+	unusedSince     time.Time // of the last sweep
 }
 
-func (*emptyStore) Sweep(context.Context, func(format.Hash) bool, time.Time) error { return nil }
+func (s *emptyStore) Sweep(_ context.Context, _ func(format.Hash) bool, unusedSince time.Time) error {
+	s.unusedSince = unusedSince
+	return nil
+}
+
+func (s *emptyStore) TakeOldestSpared() time.Time { return s.spared }
+
+func (s *emptyStore) Share() bucket.Share { return s.share }
 
 func (*emptyStore) SweepMargin() time.Duration { return 0 }
 
@@ -63,4 +73,23 @@ func TestANodeClaimsASweepOnlyWhileNoGarbageIsLeftOrHasArrived(t *testing.T) {
 	want("once an old block has come", 0)
 	fixture.Must(c.sweepExpired(t.Context(), now, horizon))
 	want("after the next sweep", horizon)
+
+	store.spared = now.Add(-2 * time.Hour)
+	fixture.Must(c.sweepExpired(t.Context(), now, horizon))
+	want("once it has spared an expired version for its late upload", 0)
+	store.spared = now.Add(-time.Minute)
+	fixture.Must(c.sweepExpired(t.Context(), now, horizon))
+	want("once it has spared only a later one", horizon)
+
+	store.spared = time.Time{}
+	store.share.Add(7)
+	want("once it has taken over a part of the bucket", 0)
+	c = start()
+	c.last.time = now.Add(time.Minute)
+	fixture.Must(c.sweepExpired(t.Context(), now.Add(-24*time.Hour), horizon))
+	if want("after a sweep of that part", horizon); !store.unusedSince.Equal(now) {
+		t.Errorf("that sweep spared all since %v", store.unusedSince)
+	}
+	store.share = bucket.Share{}
+	want("once it has given the part back", horizon)
 }

@@ -460,6 +460,9 @@ func (s Stats) Trouble() string {
 	if s.Frontend.TreeNearlyFull {
 		return strings.TrimSuffix("the tree has nearly all the memory that it may have, so new files are rationed; "+s.Log.Trouble, "; ")
 	}
+	if s.Blocks.StoreRefuses {
+		return cmp.Or(s.Log.Trouble, "its object store takes no write, and only asks it to slow down; see whether that has lost drives")
+	}
 	if s.Blocks.Unversioned {
 		return cmp.Or(s.Log.Trouble, "it serves, but frees nothing in S3 until you turn the bucket's versioning on")
 	}
@@ -488,6 +491,9 @@ func (n *Node) Stats() Stats {
 		status.Trouble = "it is catching up with the leader's ledger"
 	case status.Ready:
 		status.Trouble = cmp.Or(status.Trouble, history.trouble(), n.zoneTrouble())
+		if r.cannotErase.Load() {
+			status.Trouble = cmp.Or(status.Trouble, "it serves, but still holds purged contents, and its log says why")
+		}
 	}
 	return Stats{n.self, status, b.frontend.Stats(), n.blocks.Stats(), history, b.collector.Failing.Load(), r.generations.keyFolderFails.Load()}
 }

@@ -55,10 +55,17 @@ func (r *replica) eraseLoop() {
 			r.node.config.Logger.Error("cannot erase purged contents; trying again", "error", err)
 			pause = purgeRetry
 		}
+		r.cannotErase.Store(pause == purgeRetry)
 	}
 }
 
 func (e *eraser) step() error {
+	if e.node.blocks.TakeNewDisk() && len(e.erased) > 0 {
+		e.erased, e.settled = nil, nil
+		if err := os.RemoveAll(e.node.path(erasedFile)); err != nil {
+			return err
+		}
+	}
 	if !e.Status().Ready {
 		return nil
 	}

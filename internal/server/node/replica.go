@@ -48,8 +48,9 @@ type replica struct {
 	awaitingCheckpoint atomic.Bool           // applying waits for a checkpoint
 	stalled            atomic.Pointer[error] // why that checkpoint has failed, if it has
 
-	catchingUp atomic.Bool // the ledger is on its way to a target
-	lacksRoom  atomic.Bool // the last attempt to fetch anything has found the disk too full
+	catchingUp  atomic.Bool // the ledger is on its way to a target
+	cannotErase atomic.Bool // the last attempt to erase purged contents has failed
+	lacksRoom   atomic.Bool // the last attempt to fetch anything has found the disk too full
 
 	// ledgerInUse is held, shared, by whatever works on the ledger in the background.
 	ledgerInUse sync.RWMutex

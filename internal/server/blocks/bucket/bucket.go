@@ -45,6 +45,7 @@ type Bucket struct {
 	transport    http.RoundTripper // the client's
 	slots        chan struct{}
 	answers      atomic.Uint64
+	refusals     refusals
 
 	knownUnlisted atomic.Pointer[string] // see unlisted
 }
@@ -94,6 +95,7 @@ func (b *Bucket) write(ctx context.Context, key string, data []byte, metadata ma
 	return b.do(ctx, func(ctx context.Context) error {
 		_, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)),
 			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true, UserMetadata: metadata})
+		b.refusals.note(err, time.Now())
 		return err
 	})
 }
@@ -167,15 +169,20 @@ func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.Objec
 
 // mark records a use. It comes before the block is written or found, so a
 // sweep that deletes the block afterwards sees it and puts the block back.
-func (b *Bucket) mark(ctx context.Context, h format.Hash) error {
-	return b.write(ctx, b.key("used", fmt.Sprintf("%s/%d", h, time.Now().UnixNano())), nil, nil)
+func (b *Bucket) mark(ctx context.Context, h format.Hash, used time.Time) error {
+	return b.write(ctx, b.key("used", fmt.Sprintf("%s/%d", h, used.UnixNano())), nil, nil)
 }
 
 const entryField = "Entry"
 
 // Put stores a block, and with it which entry of the log brought it, or 0.
 func (b *Bucket) Put(ctx context.Context, h format.Hash, block []byte, entry uint64) error {
-	if err := b.mark(ctx, h); err != nil {
+	return b.PutAsOf(ctx, h, block, entry, time.Now())
+}
+
+// PutAsOf is Put for a block that has waited since its last use. Sweeps spare it for as long, but say so: see Sweep.Spared.
+func (b *Bucket) PutAsOf(ctx context.Context, h format.Hash, block []byte, entry uint64, used time.Time) error {
+	if err := b.mark(ctx, h, used); err != nil {
 		return err
 	}
 	return b.write(ctx, b.key("blocks", h.String()), block, map[string]string{entryField: fmt.Sprint(entry)})
@@ -192,7 +199,7 @@ func (b *Bucket) Claim(ctx context.Context, h format.Hash) (bool, error) {
 	key := b.key("blocks", h.String())
 	_, err := b.statBlock(ctx, key) // spares new blocks the mark
 	if err == nil {
-		err = b.mark(ctx, h)
+		err = b.mark(ctx, h, time.Now())
 	}
 	if err == nil {
 		_, err = b.statBlock(ctx, key)

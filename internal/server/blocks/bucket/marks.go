@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"strconv"
 	"time"
@@ -14,9 +15,9 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
-// clearMarks removes the old marks in a part, and returns the names that have recent ones.
-func (s Sweep) clearMarks(ctx context.Context, part string) (used map[string]bool, err error) {
-	used = map[string]bool{}
+// clearMarks removes the old marks in a part, and returns the names that have recent ones, each with the last use that those state.
+func (s Sweep) clearMarks(ctx context.Context, part string) (used map[string]int64, err error) {
+	used = map[string]int64{}
 	var old []minio.ObjectInfo
 	var newest time.Time
 	err = s.listVersions(ctx, s.key("used", part), func(o object) error {
@@ -24,7 +25,12 @@ func (s Sweep) clearMarks(ctx context.Context, part string) (used map[string]boo
 			return s.removeVersions(ctx, o...)
 		}
 		if s.recent(o.current()) {
-			used[path.Base(path.Dir(o.current().Key))] = true
+			name := path.Base(path.Dir(o.current().Key))
+			stated, err := strconv.ParseInt(path.Base(o.current().Key), 10, 64)
+			if err != nil {
+				stated = math.MaxInt64
+			}
+			used[name] = max(used[name], stated)
 			return nil
 		}
 		old = append(old, o...)

@@ -232,7 +232,7 @@ func (s *Store) evacuate(ctx context.Context, f *file, pace func(context.Context
 	for i, r := range moved {
 		s.move(r.hash, place{f.number, r.offset}, places[i])
 	}
-	return s.remove(f)
+	return cmp.Or(s.remove(f), syncDir(s.fs, s.dir)) // or a crash would bring its garbage back
 }
 
 func (s *Store) remove(f *file) error {

@@ -112,3 +112,14 @@ func TestPacksWithNoGarbageAreNotListed(t *testing.T) {
 		t.Error("a pack was listed again after its garbage had been wiped")
 	}
 }
+
+func TestNoCrashBringsBackACompactedPack(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	s, blocks := mustOpen(t, mem), newBlocks(4, 100)
+	must(t, s.Put(blocks))
+	dropAll(s, blocks)
+	must(t, s.Compact(t.Context(), unpaced))
+	if after := mustOpen(t, mem.CrashClone(vfs.CrashCloneCfg{})); after.Count() > 0 {
+		t.Errorf("%d blocks are back", after.Count())
+	}
+}
