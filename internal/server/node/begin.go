@@ -16,7 +16,7 @@ import (
 // Nothing else shows that a node with no data has lost none.
 //
 // A folder can be copied, so for a founder the file stands for the operator's act that wrote it, and no more:
-// it counts only as that very file, in that boot of the machine, and for beginWithin. See journal/founding-is-an-act.md.
+// it counts only as that very file, in that boot of the machine, for beginWithin, and once. See journal/founding-is-an-act.md.
 const neverRanName = "never-ran"
 
 const beginWithin = 7 * 24 * time.Hour
@@ -39,6 +39,9 @@ func writeNeverRan(dir string) error {
 
 func removeNeverRan(dir string) error {
 	path := filepath.Join(dir, neverRanName)
+	if wasToldToBegin(dir) {
+		noteSpent(neverRanText(path))
+	}
 	_ = os.Truncate(path, 0) // for a backup that is made of hard links. The file may be gone, or another account's
 	return os.RemoveAll(path)
 }
@@ -51,7 +54,7 @@ func wasToldToBegin(dir string) bool {
 		return false
 	}
 	text, err := os.ReadFile(path)
-	return err == nil && string(text) == neverRanText(path)
+	return err == nil && string(text) == neverRanText(path) && !isSpent(string(text))
 }
 
 // Begin gives the operator's word that the node whose key is in dir has had no part in any history,

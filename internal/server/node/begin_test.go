@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -65,5 +66,23 @@ func TestANodeThatHasWorkedCannotBeToldToBegin(t *testing.T) {
 	fx.Must(0, openFounder(dir).saveVoters([]format.NodeID{0}))
 	if err := Begin(dir); err == nil || wasToldToBegin(dir) {
 		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestTheOperatorsWordCountsOnce(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has /dev/shm")
+	}
+	dir := t.TempDir()
+	fx.Must(Init(dir))
+	path := filepath.Join(dir, neverRanName)
+	fx.Must(0, os.Link(path, path+".kept"))
+	fx.Must(0, os.WriteFile(path, []byte(neverRanText(path)), 0o644))
+	text := fx.Must(os.ReadFile(path))
+	fx.Must(0, removeNeverRan(dir))
+	fx.Must(0, os.Link(path+".kept", path)) // as a rollback would, which keeps the file's identity
+	fx.Must(0, os.WriteFile(path, text, 0o644))
+	if string(text) != neverRanText(path) || wasToldToBegin(dir) {
+		t.Error("the word counts again, or the file is not the same")
 	}
 }
