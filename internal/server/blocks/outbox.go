@@ -2,6 +2,9 @@ package blocks
 
 import (
 	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +12,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 const (
@@ -97,4 +101,17 @@ func (o *outbox) load(from *pack.Store) {
 			o.raise(format.Hash(r), uploadState{uploaded: binary.BigEndian.Uint64(r[len(format.Hash{}):])})
 		}
 	}
+}
+
+const receiptsFolder = "uploaded"
+
+// ForgetUploads is for a store that is closed, and whose log will be numbered anew. Its receipts would seem later than any entry.
+func ForgetUploads(dir string) error {
+	if err := os.RemoveAll(filepath.Join(dir, receiptsFolder)); err != nil {
+		return err
+	}
+	if err := durable.SyncDir(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }

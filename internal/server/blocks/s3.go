@@ -59,7 +59,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 	if err != nil {
 		return err
 	}
-	receipts, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, "uploaded"))
+	receipts, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, receiptsFolder))
 	if err != nil {
 		return errors.Join(err, cache.Close())
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"forkguard.dev/forkguard/internal/server/blocks"
 	"forkguard.dev/forkguard/internal/server/ledger/store"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/rebuild"
@@ -129,7 +130,7 @@ func (n *Node) setDataAside(name string) error {
 	if !n.has(name) {
 		return nil
 	}
-	if err := os.RemoveAll(n.path(sweptFile)); err != nil {
+	if err := errors.Join(os.RemoveAll(n.path(sweptFile)), blocks.ForgetUploads(n.path("blocks"))); err != nil {
 		return err
 	}
 	kind, _, _ := strings.Cut(name, ".")
