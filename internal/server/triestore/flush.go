@@ -59,7 +59,7 @@ func (f *Store) Freeze() *Flush {
 	}
 	f.arena = arena{number: 1 - f.number}
 	for i := range f.past {
-		f.past[i] = oldVersion{Version: f.past[i].Version}
+		f.past[i] = oldVersion{Version: f.past[i].Version, written: f.past[i].written}
 	}
 	f.waiting = 0
 	f.superseded = 0

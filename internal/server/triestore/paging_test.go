@@ -241,3 +241,27 @@ func TestPatchAndFindAgreeWithAWalk(t *testing.T) {
 		must(t, pair{v, twin}.check())
 	}
 }
+
+// A version that is open keeps the arena that it was written in, whatever has been flushed since.
+func TestLargeVersionsGetLessGrace(t *testing.T) {
+	f, p := flushed(t, vfs.NewMem())
+	var versions []*Version
+	for i := range 200 {
+		var w merkle.Walk
+		w.Record()
+		tag := format.Tag{0: byte(i), 1: 1}
+		next, finish := f.Commit(&w, [2]*merkle.Node{w.Set(p.Roots[0], tag, merkle.Leaf(tag, make([]byte, 8<<10))), p.Roots[1]}, 1)
+		finish()
+		w.Release()
+		p.Version, versions = next, append(versions, next)
+		if f.Reclaim(next); i%4 == 0 {
+			must(t, f.Freeze().Write(nil, unpaced))
+		}
+	}
+	for range 600 { // it closes them only a little faster than they come
+		f.Reclaim(p.Version)
+	}
+	if open := len(slices.DeleteFunc(versions, (*Version).isClosed)); open > 16 {
+		t.Errorf("%d versions are open", open)
+	}
+}
