@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -115,7 +116,7 @@ func (s *Store) supply(v *membership, n *format.Node, share []*repairBlock) bool
 		if err != nil {
 			return false
 		}
-		declined, isSent := s.sendTo(n, s.wanted(n, lacking))
+		declined, isSent := s.sendTo(n, s.notUploadedBy(n, s.wanted(n, lacking)))
 		if whole = whole && isSent; len(declined) == 0 {
 			return whole
 		}
@@ -206,6 +207,32 @@ func (s *Store) wanted(n *format.Node, lacking []*repairBlock) (wanted []*repair
 		}
 	}
 	return wanted
+}
+
+// notUploadedBy leaves out what a node lacks because it has S3 and this one not yet. It would upload those once more after each round.
+// A copy that this node is about to drop is sent all the same, since only that passes on its last use.
+func (s *Store) notUploadedBy(n *format.Node, lacking []*repairBlock) (rest []*repairBlock) {
+	mayHaveS3 := s.remote == nil
+	for some := range slices.Chunk(lacking, delegatedAtOnce) {
+		var uploaded blockrpc.Presence
+		if mayHaveS3 {
+			names := make(blockrpc.Names, len(some))
+			for i, b := range some {
+				names[i].Hash = b.Hash
+			}
+			ctx, cancel := context.WithTimeout(s.ctx, 2*workLimit)
+			mayHaveS3 = s.pool.Call(ctx, n, blockrpc.KindHaveRemote, 0, &names, &uploaded) == nil && len(uploaded.Held) == len(some)
+			cancel()
+		}
+		for i, b := range some {
+			if mayHaveS3 && uploaded.Held[i] && !b.surplus {
+				b.waiting--
+			} else {
+				rest = append(rest, b)
+			}
+		}
+	}
+	return rest
 }
 
 // copyTo returns how many of the blocks it could read, and so has sent.

@@ -232,3 +232,22 @@ func TestANodeGivenAnotherEndpointInAnOutageUploadsNothingThere(t *testing.T) {
 		t.Errorf("the block is in the other store, and the put gave %v", err)
 	}
 }
+
+// See journal/bugs/the-switch-to-s3-uploaded-blocks-again-and-again.md.
+func TestANodeWithoutS3DoesNotSendBackWhatAnotherHasUploaded(t *testing.T) {
+	t.Parallel()
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 2)
+	blocks, names := someBlocks(30, 100)
+	c.must(c.nodes[0].Put(c.ctx, blocks))
+	c.eventually("both have copies", func() bool { return c.placed(names) })
+	c.stop(c.nodes[0])
+	c.s3 = &S3Config{Config: config}
+	c.start(c.nodes[0])
+	c.eventually("they are uploaded", func() bool { return c.nodes[0].Stats().Blocks == 0 })
+	c.eventually("repair has settled", c.nodes[1].repair)
+	before := c.nodes[1].Stats().Copied
+	if c.nodes[1].repair(); c.nodes[1].Stats().Copied != before || c.nodes[1].Stats().Blocks != int64(len(blocks)) {
+		t.Errorf("it had sent %d copies, and now has %+v", before, c.nodes[1].Stats())
+	}
+}
