@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/vfs/meta"
+	"forkguard.dev/forkguard/internal/access/vfs/turns"
 )
 
 // The saver decides when a draft is saved, and saves it.
@@ -26,7 +27,7 @@ type saver struct {
 	updater  *updater
 	versions *versions
 
-	longestTurn time.Duration // the constant of that name, but in tests
+	longestTurn time.Duration // turns.Longest, but in tests
 }
 
 // applyAll is ApplyPatiently that sends an update again if the servers ordered it as not
@@ -116,20 +117,20 @@ func (sv *saver) save(ctx context.Context, n *node) error {
 
 // saveOnNewest tries until no other machine has saved n's file in between.
 func (sv *saver) saveOnNewest(ctx context.Context, n *node) error {
-	races := contest{fs: sv, node: n}
-	defer races.end(ctx)
-	for ; ; races.lost++ {
+	races := contest{turns.Contest{Limit: sv.longestTurn}, sv, n}
+	defer races.Finish(ctx)
+	for ; ; races.Lost++ {
 		err := races.prepare(ctx)
-		if err == nil && races.lost > 0 {
+		if err == nil && races.Lost > 0 {
 			err = sv.versions.reconsider(ctx, n)
 		}
 		if err == nil {
 			err = sv.saveAfterSiblings(ctx, n)
 		}
-		if err == errEndIsLocked {
-			err = cmp.Or(races.awaitEnd(ctx), errBehind)
+		if err == turns.ErrEndIsLocked {
+			err = cmp.Or(races.unlessOverdue(races.AwaitEnd(ctx)), errBehind)
 		}
-		mayHaveNewerBase := races.lost == 0 && mayLackBase(err) && !n.isNew && n.draft != nil && n.draft.merges()
+		mayHaveNewerBase := races.Lost == 0 && mayLackBase(err) && !n.isNew && n.draft != nil && (n.draft.merges() || n.draft.isBare())
 		if err != errBehind && !mayHaveNewerBase {
 			return err
 		}
@@ -228,16 +229,13 @@ func (sv *saver) saveContent(ctx context.Context, n *node, content *client.Conte
 		return errBehind
 	}
 	appends := n.draft.appendedBytes > 0 || n.draft.mayBeAppends()
-	if appends && n.endLock == nil && mayEndMidCall(&onto) {
+	if appends && n.endLock == nil && meta.MayEndMidCall(&onto) {
 		if err := sv.checkEndIsFree(ctx, n); err != nil {
 			return err
 		}
 	}
-	if counts, counted := n.draft.countSave(&onto, underLock); counted {
-		if n.splitsCall {
-			counts = append(counts, splitMark)
-		}
-		edits[meta.SavesXattr] = counts
+	if counts := n.draft.countsOnto(&onto, underLock); counts != meta.SaveCountsOf(&onto) {
+		maps.Copy(edits, counts.Encode(n.splitsCall))
 	}
 	xattrs := onto.Xattrs
 	if len(edits) > 0 {
@@ -273,6 +271,7 @@ type outcome struct {
 
 // noteCommitted makes content n's saved version, or keeps the old bytes if that is nil. The caller holds n's lock.
 func (sv *saver) noteCommitted(n *node, content *client.Content, saved outcome) {
+	sv.versions.finishCopy(n)
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	if n.gone {
@@ -289,12 +288,12 @@ func (sv *saver) noteCommitted(n *node, content *client.Content, saved outcome) 
 	if n.draft.isRewrite() {
 		sv.table.forgetOrphanedLoss(n)
 	}
-	n.dropDraft()
 	n.changed = sv.table.next()
 	n.checked = time.Now()
 	for _, sibling := range sv.table.siblings(n) {
-		sibling.missed = n.changed
+		sibling.noteMissed(n.changed, n.draft)
 	}
+	n.dropDraft()
 }
 
 // learnEnclosure comes after an entry's first save, which was at a path. Until then its directory

@@ -29,6 +29,9 @@ type family struct {
 	turnWasOverdue time.Time
 	// lookedForWaiters is from when the next look for other machines' waiters is counted.
 	lookedForWaiters time.Time
+	// opening counts some opens that are under way, and isDeferringAppend is set while a save asks the queue: see fixOffsets.
+	opening           int
+	isDeferringAppend bool
 	// saving is held to save any of them, after that one's own lock.
 	saving mutex
 }
@@ -165,6 +168,16 @@ func (sv *saver) saveAfterSiblings(ctx context.Context, n *node) error {
 		}
 	}
 	return sv.saveOnce(ctx, n)
+}
+
+// noteMissed records that a sibling has saved a draft. The caller holds mu.
+func (n *node) noteMissed(serial uint64, saved *draft) {
+	n.missed = serial
+	if saved.locked && saved.positioned {
+		for _, e := range saved.written {
+			n.missedWrites = addExtent(n.missedWrites, e)
+		}
+	}
 }
 
 func (nt *nodeTable) isBehind(n *node) bool {
