@@ -40,7 +40,7 @@ func (s *Store) Lost(ctx context.Context, hs []format.Hash) ([]format.Hash, erro
 	rescue := ctx
 	if !s.anotherHasS3(ctx) {
 		var cancel context.CancelFunc
-		rescue, cancel = context.WithTimeout(ctx, copyCountTimeout)
+		rescue, cancel = stall.Limit(ctx, copyCountTimeout)
 		defer cancel()
 	}
 	if s.replicateAll(rescue, lost) != nil {
@@ -60,7 +60,11 @@ func (s *Store) replicateAll(ctx context.Context, hs []format.Hash) error {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(rescue, workLimit)
 			defer cancel()
-			return s.replicate(ctx, h)
+			if err := s.replicate(ctx, h); err != nil {
+				return err
+			}
+			stall.Progress(ctx)
+			return nil
 		})
 	}
 	return errors.Join(group.Wait(), ctx.Err())
