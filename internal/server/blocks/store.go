@@ -26,6 +26,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
+	"forkguard.dev/forkguard/internal/sys/longlock"
 )
 
 // ErrNotFound means that every node that could hold a block denies having it.
@@ -125,8 +126,8 @@ type Store struct {
 	restEnded      chan struct{}
 	refilling      refilling
 	refills        refills
-	walking        longLock // keeps compaction from moving blocks past a round of repair
-	freeing        longLock // is held by whatever compacts, and throughout a sweep
+	walking        longlock.Mutex // keeps compaction from moving blocks past a round of repair
+	freeing        longlock.Mutex // is held by whatever compacts, and throughout a sweep
 	owesCompaction atomic.Bool
 	counts         counts
 
@@ -165,7 +166,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
 	}
 	s := &Store{
-		Config: c, fs: fs, disk: disk, timing: t, walking: make(longLock, 1), freeing: make(longLock, 1),
+		Config: c, fs: fs, disk: disk, timing: t,
 		intake:       semaphore.NewWeighted(intakeBytes),
 		inbound:      wire.NewMemoryBudget(arrivalBytes),
 		fromNodes:    wire.NewMemoryBudget(copyBytes).WithSmall(smallCall, smallCallBytes),
@@ -309,19 +310,4 @@ func diskError(err error) error {
 		return blockrpc.ErrFull
 	}
 	return err
-}
-
-// A longLock is a mutex whose holder may wait for other nodes. A wait for a sync.Mutex would stop a test's fake time.
-type longLock chan struct{}
-
-func (l longLock) Lock()   { l <- struct{}{} }
-func (l longLock) Unlock() { <-l }
-
-func (l longLock) TryLock() bool {
-	select {
-	case l <- struct{}{}:
-		return true
-	default:
-		return false
-	}
 }

@@ -22,7 +22,7 @@ import (
 type History interface {
 	// ServedContents visits the files of every state that clients may ask for, up to the last checkpoint,
 	// and the blocks of cold history. It reads some of those with get.
-	ServedContents(get store.BlockFunc, pace func() error, visit contents.ContentFunc) error
+	ServedContents(ctx context.Context, get store.BlockFunc, pace func() error, visit contents.ContentFunc) error
 	// AwaitCheckpoint returns once a checkpoint holds all that has been applied.
 	AwaitCheckpoint(context.Context) error
 	// Fence voids the updates whose blocks were checked under an earlier policy.

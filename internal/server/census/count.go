@@ -147,7 +147,7 @@ func (c *Census) contents(ctx context.Context, readIndex func(context.Context, f
 			c.counted.Add(1)
 			return pace()
 		}
-		return c.history.ServedContents(get, step, visit)
+		return c.history.ServedContents(ctx, get, step, visit)
 	}
 }
 

@@ -19,7 +19,7 @@ type scriptedHistory struct {
 	walks []func(contents.ContentFunc)
 }
 
-func (h *scriptedHistory) ServedContents(_ store.BlockFunc, _ func() error, visit contents.ContentFunc) error {
+func (h *scriptedHistory) ServedContents(_ context.Context, _ store.BlockFunc, _ func() error, visit contents.ContentFunc) error {
 	h.walks[0](visit)
 	h.walks = h.walks[1:]
 	return nil

@@ -3,7 +3,6 @@ package gc
 import (
 	"context"
 	"errors"
-	"time"
 
 	"forkguard.dev/forkguard/internal/server/ledger/contents"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
@@ -14,18 +13,31 @@ import (
 
 // ServedContents is the ledger's, and keeps rounds from pruning meanwhile. It passes over history that
 // no node has, or no node could be removed until that had expired.
-func (c *Collector) ServedContents(get store.BlockFunc, pace func() error, visit contents.ContentFunc) error {
-	for steps := c.pruneSteps.Load(); !c.pruning.TryLock(); time.Sleep(awaitEvery) {
-		if now := c.pruneSteps.Load(); now != steps { // its progress is the count's
-			steps = now
-			pace()
-		}
+func (c *Collector) ServedContents(ctx context.Context, get store.BlockFunc, pace func() error, visit contents.ContentFunc) error {
+	if err := c.awaitPruning(ctx, pace); err != nil {
+		return err
 	}
 	defer c.pruning.Unlock()
 	if err := c.Ledger.Lister.ServedContentsThrough(get, pace, visit); !errors.Is(err, store.ErrLost) {
 		return err
 	}
 	return nil
+}
+
+// awaitPruning takes the lock, and meanwhile passes on the progress of a pruning that has it.
+func (c *Collector) awaitPruning(ctx context.Context, pace func() error) error {
+	for steps := c.pruneSteps.Load(); ctx.Err() == nil; {
+		awhile, cancel := context.WithTimeout(ctx, pollEvery)
+		err := c.pruning.LockWithin(awhile)
+		if cancel(); err == nil {
+			return nil
+		}
+		if now := c.pruneSteps.Load(); now != steps {
+			steps = now
+			pace()
+		}
+	}
+	return ctx.Err()
 }
 
 // AwaitCheckpoint returns once a checkpoint holds all that has been applied.

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/ledger/epoch"
 	"forkguard.dev/forkguard/internal/server/reach"
+	"forkguard.dev/forkguard/internal/sys/longlock"
 )
 
 // Blocks is the cluster's block store.
@@ -68,11 +68,11 @@ type Collector struct {
 	swept        sweptState
 	growth       growth
 	slowdown     slowdown
-	last         moment     // of the last round
-	lastChain    cold.Chain // at the last round; a reader or a backup may still be using it
-	nextPrune    time.Time  // see pruneCooled
-	scratchFrom  uint64     // scratch files are kept if a state of this size or a later one has them
-	pruning      sync.Mutex // keeps a count's walk and Prune apart
+	last         moment         // of the last round
+	lastChain    cold.Chain     // at the last round; a reader or a backup may still be using it
+	nextPrune    time.Time      // see pruneCooled
+	scratchFrom  uint64         // scratch files are kept if a state of this size or a later one has them
+	pruning      longlock.Mutex // keeps a count's walk and Prune apart
 	pruneSteps   atomic.Uint64
 	fencedPolicy format.Hash // see Fence
 }
@@ -245,7 +245,9 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 		return err
 	}
 	chain := c.Ledger.History.Chain()
-	c.pruning.Lock()
+	if err := c.pruning.LockWithin(ctx); err != nil {
+		return err
+	}
 	pruned, err := c.prune(pace)
 	c.pruning.Unlock()
 	freed := 0

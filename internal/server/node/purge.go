@@ -5,12 +5,12 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/durable"
+	"forkguard.dev/forkguard/internal/sys/longlock"
 )
 
 // Each node erases for itself whatever the policy has purged, so one that was down does when it has caught up.
@@ -109,7 +109,7 @@ func (n *Node) redactOldLogs() error {
 
 // A logCut lets the log be cut once at a time.
 type logCut struct {
-	mu      sync.Mutex
+	mu      longlock.Mutex
 	horizon uint64 // as it was before the last
 }
 

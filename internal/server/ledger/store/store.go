@@ -12,6 +12,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/longlock"
 )
 
 // ErrDamaged is wrapped by errors that mean the data on disk is wrong.
@@ -52,7 +53,7 @@ type DB struct {
 	Pebble  Database
 	Options Options
 	// Reshaping is held to change what lies below the last checkpoint: to prune, and to store what was wanted.
-	Reshaping sync.Mutex
+	Reshaping longlock.Mutex
 	Covers    *Covers
 
 	failure failure
