@@ -22,7 +22,9 @@ Nodes that are added later found nothing, so for them the file need only exist.
 
 **Cost.** Whoever reboots or moves a folder between `node init` and the first start needs that command.
 
-**What is left.** Within a week of `node init`, all first voters can go back to before their first start with no reboot: by snapshots with memory, or a file system's own rollback. They then begin again, and the founder's device raises the alarm.
+A word also counts [only once](bugs/a-rolled-back-founder-began-again.md), which covers a file system's own rollback.
+
+**What is left.** Within a week of `node init`, all first voters can go back to before their first start by snapshots with memory. They then begin again, and the founder's device raises the alarm.
 Each node's whole machine is then as it was when it had to begin. Where a system gives no time of birth, a copy that gets the same inode passes too.
 
 **Tests.** `founders-folder-from-before-its-first-start-begins-a-second-history`, which failed before, `copied-founders-begin-on-their-operators-word` and `TestOnlyTheOperatorsOwnRecentWordLetsAFounderBegin`.
