@@ -13,8 +13,8 @@ That is checked where disks are opened, which every way passes. A restore and a 
 | Refuse a disk whenever the cluster's id differs | Survivors whose `data/` was lost may have the only copies there. |
 | Move the old blocks aside unasked | They would fill the disk unseen, and no purge would reach them. |
 
-`node rejoin` keeps a node's blocks, so it takes its disks over. The origin travels as an even number after the cluster's former ids, which are all odd.
+A node that changes its cluster and keeps its blocks takes its disks over, as for a sibling's id or in `node rejoin`. At first it remembered only one such origin. An independent test of this fix found that a restored voter which changed its id twice then refused its own disks, and so did nodes that `250a4590` had restored. It now keeps them all. The origin travels as an even number after the cluster's former ids, which are all odd.
 
-**Tests.** `TestADiskWithTheBlocksOfAnotherOriginStaysOutAndWhole`, `TestOnlyAPlanFromABackupHasANewOrigin`, and the scenarios `undoing-a-rebuild-from-a-backup-loses-files` and `rebuild-from-a-backup-ignores-the-further-disks`.
+**Tests.** `TestARestoredNodeKeepsItsDisksThroughAnyChangesOfID`, `TestADiskWithTheBlocksOfAnotherOriginStaysOutAndWhole`, `TestOnlyAPlanFromABackupHasANewOrigin`, and the scenarios `restored-node-that-changes-its-id-twice-loses-its-disks`, `undoing-a-rebuild-from-a-backup-loses-files` and `rebuild-from-a-backup-ignores-the-further-disks`.
 
 **Cost.** Going back to a backup now takes a step for each further disk. A restore that an earlier release made has no origin.

@@ -158,7 +158,7 @@ func Start(c Config) (_ *Node, err error) {
 		History:        history{n},
 		Cluster:        uint64(n.cluster.ID),
 		Origin:         disks.Origin(n.cluster.Origin),
-		TakenOver:      n.takenOver(),
+		TakenOver:      takenOver(c.DataDir),
 		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
 		Voters:         n.voters,
 		CatchUp:        func() error { return n.Frontend().Freshen() },

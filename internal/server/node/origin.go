@@ -3,7 +3,10 @@ package node
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/server/blocks/disks"
@@ -11,29 +14,34 @@ import (
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
-// takenOverFile has an origin besides the cluster's whose further disks go with this data: that which
-// the node drew for its own restore before it took a sibling's id, or that of a history which it left by Rejoin.
+// takenOverFile has the origins, besides the cluster's, whose further disks go with this data. A node adds its present one whenever
+// it changes its cluster and keeps its blocks: for a sibling's id, for a rebuild that goes on from its history, and in a Rejoin.
+// It keeps them all, since a disk may have been out meanwhile.
 const takenOverFile = "disks.origin"
 
-func codeOrigin(origin *disks.Origin) codec.Value {
-	return codec.Func(func(c *codec.Coder) { codec.Uint(c, origin) })
+func codeOrigins(origins *[]disks.Origin) codec.Value {
+	return codec.Func(func(c *codec.Coder) { codec.Each(c, origins, math.MaxUint16, codec.Uint) })
 }
 
-func takeOverDisks(path string, origin disks.Origin) error {
-	return durable.WriteFile(path, seal(codeOrigin(&origin)))
+func takeOverDisks(data string, of rebuild.Cluster) error {
+	origins := takenOver(data)
+	if slices.Contains(origins, disks.Origin(of.Origin)) {
+		return nil
+	}
+	origins = append(origins, disks.Origin(of.Origin))
+	return durable.WriteFile(filepath.Join(data, takenOverFile), seal(codeOrigins(&origins)))
 }
 
 // takenOver leaves out what it cannot read, which can only keep a disk out of use.
-func (n *Node) takenOver() []disks.Origin {
-	var origin disks.Origin
-	data, err := os.ReadFile(n.path(takenOverFile))
-	if err != nil || unseal(data, codeOrigin(&origin)) != nil {
+func takenOver(data string) (origins []disks.Origin) {
+	sealed, err := os.ReadFile(filepath.Join(data, takenOverFile))
+	if err != nil || unseal(sealed, codeOrigins(&origins)) != nil {
 		return nil
 	}
-	return []disks.Origin{origin}
+	return origins
 }
 
-// takeOverOwnDisks is for a node that is about to forget its cluster.
+// takeOverOwnDisks is for a node that is about to forget its cluster, and has not read that.
 func (n *Node) takeOverOwnDisks() error {
 	if !n.has("log") { // it has no history, or has been here before
 		return nil
@@ -43,5 +51,5 @@ func (n *Node) takeOverOwnDisks() error {
 	if !errors.Is(err, fs.ErrNotExist) && unseal(data, &own) != nil {
 		return nil
 	}
-	return takeOverDisks(n.path(takenOverFile), disks.Origin(own.Origin))
+	return takeOverDisks(n.config.DataDir, own)
 }

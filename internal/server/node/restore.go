@@ -6,7 +6,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/backup"
-	"forkguard.dev/forkguard/internal/server/blocks/disks"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/rebuild"
 )
@@ -58,9 +57,4 @@ func (f *Folder) WithRetirements() []format.Node {
 }
 
 // Enter makes the restored data that of the plan's cluster.
-func (f *Folder) Enter(plan rebuild.Plan) error {
-	if err := takeOverDisks(filepath.Join(f.data, takenOverFile), disks.Origin(plan.Cluster.Origin)); err != nil {
-		return err
-	}
-	return enterCluster(f.data, f.membership, plan)
-}
+func (f *Folder) Enter(plan rebuild.Plan) error { return enterCluster(f.data, f.membership, plan) }

@@ -86,7 +86,18 @@ func (n *Node) takeID(id rebuild.ID) {
 	var err error
 	if n.hasOnlyItsSeed() { // which can no longer change
 		n.config.Logger.Info("joining the nodes that have restored the same backup", "cluster", id)
-		err = durable.WriteFile(n.path(clusterFile), seal(new(rebuild.Cluster{ID: id, Former: n.cluster.Former}.FromBackup())))
+		err = n.enterSibling(id)
 	}
 	n.fail(cmp.Or(err, ErrRestart))
+}
+
+func (n *Node) enterSibling(id rebuild.ID) error {
+	if err := takeOverDisks(n.config.DataDir, n.cluster); err != nil {
+		return err
+	}
+	sibling := rebuild.Cluster{ID: id, Former: n.cluster.Former}
+	if n.cluster.Origin != 0 { // the restore of an earlier release has none
+		sibling = sibling.FromBackup()
+	}
+	return durable.WriteFile(n.path(clusterFile), seal(&sibling))
 }

@@ -80,5 +80,10 @@ func (s *survivor) Accept(order rebuild.Order, tail [][]byte) error {
 		return errors.New("its ledger may have changed since it was looked at")
 	}
 	s.node.config.Logger.Warn("the cluster is being rebuilt", "cluster", order.Cluster.ID, "epochs", order.Head.Size, "voters", order.Voters)
+	if order.Fate != rebuild.SetAside && !s.node.isEmpty() {
+		if err := takeOverDisks(s.node.config.DataDir, s.node.cluster); err != nil {
+			return err
+		}
+	}
 	return storeOrder(s.node.config.DataDir, order, tail)
 }
