@@ -3,7 +3,6 @@
 # "log -r /docs/new" fails with "not a reader of this directory", and shows none of her own changes. Plain "log" names the stretch and goes on.
 # Cause: internal/task/history/watch.go:192 (eras) gives up if the path cannot be located under an earlier policy, where log.go:89 goes on.
 # CONTROL=1: /docs was never private.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 up
 as alice mkdir /docs || exit 2

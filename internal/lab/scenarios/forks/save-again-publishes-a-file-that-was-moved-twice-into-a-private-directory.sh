@@ -5,7 +5,6 @@
 # Cause: internal/task/resave/private.go:25 (lastNames.of) follows only the first rename that applies, and takes a directory's last name
 # for that of all inside, so it misses a later move of the file itself. All moves are the device's own, and no flag is needed.
 # CONTROL=1: Bob moves the file straight from /draft.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 up
 as alice mkdir /keys || exit 2

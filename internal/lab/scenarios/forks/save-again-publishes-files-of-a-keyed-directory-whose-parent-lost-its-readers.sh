@@ -4,7 +4,6 @@
 # must leave that save. It repeats it, with exit code 0, and Carol reads the file.
 # Cause: internal/task/resave/attempt.go:56 (checkPrivate) compares only the depth of the innermost zone, and misses the loss of one further out.
 # client/carryover.go:254 also takes the writers from /proj alone, and not from the rules inside. CONTROL=1: /proj/build has a rule for writers only.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 up
 readers="--readers everyone"; [ -z "$CONTROL" ] || readers=

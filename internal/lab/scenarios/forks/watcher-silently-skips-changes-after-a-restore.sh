@@ -4,7 +4,6 @@
 # of a file that was saved after the resume, because that got an epoch whose number the lost history had used too.
 # Cause: internal/task/history/watch.go:286 (Bookmark, GoOnFrom): a bookmark is only a size, with no hash or generation, and is not checked.
 # An error from WatchFrom or Next passes too. It needs "go", for a program that uses package client. CONTROL=1: the backup has all that was saved.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 cat >$T/main.go <<'END'
 package main

@@ -2,7 +2,6 @@
 # A machine for containers has thousands of mounts that have nothing to do with Forkguard. With ten times as many, reading files that
 # a colleague has replaced must not cost over three times as much, nor must mounts that come and go elsewhere. Needs root.
 # Runs only by name: it compares times, which a busy machine upsets.
-# Open bug: expected to fail.
 [ -n "${APART:-}" ] || APART=1 exec unshare -m --propagation private "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 need python3

@@ -5,7 +5,6 @@
 # wraps round to the old count. So the newer version passes for one that may be replaced (internal/access/vfs/merge.go:46).
 # CONTROL=1 appends 1 MiB less.
 # Runs only by name: it writes over 4 GiB.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || broken "no cluster"
 mount_as alice; mount_as bob

@@ -5,7 +5,6 @@
 # and each lookup passes that line on its way down from the root. The first is always too many.
 # CONTROL=1 has 145,000 entries instead of 155,000.
 # Runs only by name: it saves a very large tree, which takes several cores for minutes.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || broken "no cluster"
 files=155000; [ -z "$CONTROL" ] || files=145000

@@ -2,7 +2,6 @@
 # Directories are synced, and a path may be 256 names deep. `sync` asks about a made-up name inside each directory
 # (internal/access/synced/list.go:123, and private.go:25). That is too deep in one at the limit, so every run leaves it out and exits with 1.
 # CONTROL=1 has one name less.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || broken "no cluster"
 depth=255; [ -z "$CONTROL" ] || depth=254

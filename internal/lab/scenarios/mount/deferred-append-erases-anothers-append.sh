@@ -6,6 +6,7 @@
 # (internal/access/vfs/writeback.go:108). The old appends are put behind Bob's line (internal/access/writeback/record.go:159),
 # and then the new one replaces the whole file, with no condition on its version.
 # The control does not pause the mount.
+# Runs only by name: its sixteen rounds take minutes.
 . "$(dirname "$0")/lib.bash"
 py <<'PY'
 A = Mount("alice", "--writeback"); B = Mount("bob")

@@ -4,7 +4,6 @@
 # changed one. A key of mode 600 becomes 755, and its writer becomes bob. This needs the package ntfs-3g; exfat-fuse does the same.
 # Cause: internal/access/synced/plan/plan.go:142 takes any change of the local mode for a chmod. Only Windows is exempt (transfer/disk_windows.go:18),
 # though the fetch had seen that the disk did not take the file's mode (synced/fetch.go:137).
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 need ntfs-3g mkntfs
 cluster

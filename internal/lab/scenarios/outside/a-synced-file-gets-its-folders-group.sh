@@ -3,7 +3,6 @@
 # A file that `sync` fetches into a subfolder takes those of the top instead. So a file of mode 640, in a subfolder for the group 54322, belongs to the wider
 # group 54321: its members read it, and the subfolder's own cannot.
 # Cause: internal/access/synced/fetch.go:34 makes every file in the corner, and a rename keeps the group and the ACL that it got there.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 need setpriv
 cluster

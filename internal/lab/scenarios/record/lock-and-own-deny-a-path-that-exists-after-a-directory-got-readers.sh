@@ -5,7 +5,6 @@
 # Cause: Own (client/lease.go:102) and Tags (client/lock.go:118) make a path's tags by the policy at hand, a take has no version of the keys,
 # and its refusal is not tried again under the policy that came with it, as a read's is (client/read.go:110).
 # CONTROL=1 gives the directory no readers.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 build; up
 program

@@ -5,7 +5,6 @@
 # keeps an ancestor's whole entry, though a lease does not cover its counts. A partial lease's active directories go the same way.
 # The comments on Ancestor and ListWithDir excuse Links, and that on ProbeIn does not.
 # CONTROL=1 takes no lease.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 build; up
 program

@@ -5,7 +5,6 @@
 # Cause: internal/access/synced/origin.go:116-133 holds the copy's files against what is agreed, but not against what was Sent. Settle
 # (plan/tree.go:140) then makes that the agreement, so the older file is an edit, and the missing one a deletion.
 # CONTROL=1: the backup reads the record before the sync. VARIANT=new: he makes a new file, which is then deleted.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 F=$T/folder; R=.forkguard-sync/record
 mkdir $F && echo old >$F/plan && as bob sync $F /team && sleep 1 && as bob sync $F /team && cp -a $F $T/backup || exit 2

@@ -5,7 +5,6 @@
 # Cause: a new mode is uploaded as a new copy, under a new random key (internal/access/synced/plan/plan.go:143, send.go:86-97). That
 # changes the saved Sum (list.go:42), which every other folder takes for an edit (plan/tree.go:120, plan/plan.go:136).
 # CONTROL=1: Alice sets the mode with "put -r", which sends only the attributes.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/hers && echo old >$T/hers/run.sh && as alice sync $T/hers /team && as bob sync $T/his /team || exit 2
 chmod +x $T/hers/run.sh

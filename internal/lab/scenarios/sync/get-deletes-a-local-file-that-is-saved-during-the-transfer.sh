@@ -5,7 +5,6 @@
 # Cause: what is to be deleted is chosen when the walk reaches a folder (internal/access/transfer/get.go:208, get_delete.go:48), and only a
 # save after that is noticed (get_basis.go:46). The walk waits for the fetches before it (get.go:249), so that can be near the end.
 # CONTROL=1: he saves it in the top folder, which the walk has passed.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 mkdir -p $T/tree/src $T/folder/src && echo code >$T/tree/src/main.c || exit 2
 python3 - $T/tree <<'P' || exit 2

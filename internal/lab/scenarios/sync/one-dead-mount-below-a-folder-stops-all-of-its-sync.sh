@@ -5,7 +5,6 @@
 # Cause: internal/access/synced/scan.go:91 calls Readdir, which stats each entry before exclusions and mount points are looked at, and
 # fails the whole directory for one. At the top, scan.go:108 then ends the run.
 # CONTROL=1: the mount stays alive.
-# Open bug: expected to fail.
 . "$(dirname "$0")/disk.bash"; up
 F=$T/folder; mkdir -p $F/mnt && echo one >$F/plan && as bob sync --exclude /mnt $F /team || exit 2
 background carol $T/mount.log mount $F/mnt; MOUNTS=$F/mnt

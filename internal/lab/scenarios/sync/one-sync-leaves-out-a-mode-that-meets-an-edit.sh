@@ -4,7 +4,6 @@
 # Only a second sync does.
 # Cause: internal/access/synced/plan/plan.go:40-42 leaves the mode to a later plan, and round.go:128 does not ask for one.
 # CONTROL=1: Alice does not edit.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/folder && echo old >$T/folder/run.sh && as bob sync $T/folder /team || exit 2
 chmod +x $T/folder/run.sh

@@ -5,7 +5,6 @@
 # Cause: a directory that is emptied and then moved into the corner is never synced, since internal/access/synced/record.go:317 looks for it
 # under its old name and passes over what is missing. It comes back from the log with its entries, and aside.go:154 calls that an edit.
 # It needs mkfs.btrfs, and a kernel that can halt Btrfs (6.19). CONTROL=1: the sync is only killed.
-# Open bug: expected to fail.
 . "$(dirname "$0")/disk.bash"; up; new_disk 400M btrfs
 mv $C/users/bob $D/home && ln -s $D/home $C/users/bob || exit 2
 for d in $(seq 20); do mkdir -p $T/tree/$d/sub && for f in $(seq 15); do echo $d $f >$T/tree/$d/sub/$f; done; done

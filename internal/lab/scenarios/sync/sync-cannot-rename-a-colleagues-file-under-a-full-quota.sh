@@ -5,7 +5,6 @@
 # Cause: internal/access/synced/send.go:147-151 removes the original and writes a new file. That counts against Bob, while the removal
 # frees room for Alice.
 # CONTROL=1: Bob made the file, and his quota is just as full.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 head -c 100000 /dev/urandom | as $([ -n "$CONTROL" ] && echo bob || echo alice) put - /team/report || exit 2
 echo mine | as bob put - /team/notes && as bob sync $T/folder /team && as alice quota set --bytes 5 bob >/dev/null || exit 2

@@ -6,7 +6,6 @@
 # Cause: internal/access/synced/round.go:284-298 frees the name, and leaves the old agreement on it. If the saved file is then the agreed one
 # again, plan/plan.go:126 takes the missing name for Bob's deletion.
 # CONTROL=1: her mistake fits on his disk.
-# Open bug: expected to fail.
 . "$(dirname "$0")/disk.bash"; up; new_disk 16M
 echo agreed | as alice put - /team/plan && as alice snapshot add before >/dev/null && as bob sync $D/folder /team || exit 2
 echo his >$D/folder/plan

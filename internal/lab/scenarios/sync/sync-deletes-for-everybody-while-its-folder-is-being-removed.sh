@@ -5,7 +5,6 @@
 # Cause: internal/access/synced/synced.go:342-376 takes a removal for finished once no synced file has gone for 300 ms and the
 # record is still there. The scan does not look into what is excluded (scan.go:70), and rm spends seconds there.
 # CONTROL=1: node_modules is empty.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 F=$T/folder
 mkdir -p $F && for i in $(seq 40); do echo "work $i" >$F/file$i; done

@@ -5,7 +5,6 @@
 # Cause: internal/access/synced/aside.go:152-161. A file in the corner that has the new version's bytes is taken for the fetched copy
 # and deleted, though it has another inode and is known to be open for writing.
 # CONTROL=1: the program does not empty its log.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/folder && echo started >$T/folder/app.log && as bob sync $T/folder /team || exit 2
 exec 7>>$T/folder/app.log

@@ -6,7 +6,6 @@
 # Cause: the record is made durable (internal/access/synced/record.go:287, :391) with the agreement on a local file (send.go:113, :209)
 # whose bytes nobody has synced. Only directories are (record.go:312). So after a crash the record is newer than the file.
 # CONTROL=1: the disk is flushed before the power goes.
-# Open bug: expected to fail.
 . "$(dirname "$0")/disk.bash"; up; new_disk 256M
 mv $C/users/bob $D/home && ln -s $D/home $C/users/bob && mkdir $D/folder && echo "first draft" >$D/folder/plan || exit 2
 as bob sync $D/folder /team && sync -f $D || exit 2

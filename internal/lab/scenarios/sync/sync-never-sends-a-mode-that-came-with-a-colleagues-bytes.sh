@@ -4,7 +4,6 @@
 # Cause: when both sides have come to the same bytes, internal/access/synced/round.go:272 records both present modes as
 # agreed (plan/plan.go:137), without asking which has changed.
 # CONTROL=1: Alice does not apply the patch.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/his && echo old >$T/his/config && as bob sync $T/his /team && as alice sync $T/hers /team || exit 2
 [ -n "$CONTROL" ] || { echo patched >$T/hers/config && as alice sync $T/hers /team; } || exit 2

@@ -5,7 +5,6 @@
 # inode, size and time, but the sync publishes it. The first sync after "recover" takes the same way.
 # Cause: internal/access/synced/origin.go:75 drops the whole tree (record.go:181) before private.go:138 has looked for what has moved.
 # CONTROL=1: the home is not restored.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/keys && as alice rule set /team/keys --readers alice >/dev/null 2>&1 && cp -a $C/users/alice $T/backup || exit 2
 echo secret | as alice put - /team/keys/release && as alice sync $T/folder /team || exit 2

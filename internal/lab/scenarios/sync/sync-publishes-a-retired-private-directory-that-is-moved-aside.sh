@@ -5,7 +5,6 @@
 # Cause: internal/access/synced/private.go:51-53 forgets that a directory was private as soon as its name is missing here, before
 # checkNoneLeavesPrivate has looked where it has gone. Either trigger alone stops the sync.
 # CONTROL=1: Alice leaves the rule.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/keys && as alice rule set /team/keys --readers alice,bob >/dev/null 2>&1 || exit 2
 echo secret | as alice put - /team/keys/release && as bob sync $T/folder /team && as alice rm /team/keys/release || exit 2

@@ -3,7 +3,6 @@
 # Alice moves a subdirectory that holds only symlinks out of one. The sync exits with 0, and Bob reads their names and targets.
 # Cause: internal/access/synced/private.go:160 and :201 look only at regular files.
 # CONTROL=1: the subdirectory also holds a file.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/deals/current && as alice rule set /team/deals --readers alice >/dev/null 2>&1 || exit 2
 as alice ln -s ../buy-initech-for-40m /team/deals/current/next || exit 2

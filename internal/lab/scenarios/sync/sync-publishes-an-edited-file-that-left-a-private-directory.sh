@@ -4,7 +4,6 @@
 # Cause: internal/access/synced/private.go:169 and :202 know a moved file only by its inode, size and time together, so any
 # edit, or a mere touch, hides the move. So does an edit of each file of a subdirectory that is moved out.
 # CONTROL=1: she does not edit it. VARIANT=touch, or VARIANT=subdirectory, runs those cases.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/keys/prod && as alice rule set /team/keys --readers alice >/dev/null 2>&1 || exit 2
 echo secret | as alice put - /team/keys/prod/release && as alice sync $T/folder /team || exit 2

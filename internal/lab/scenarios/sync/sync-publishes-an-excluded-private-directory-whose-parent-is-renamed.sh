@@ -5,7 +5,6 @@
 # Cause: an exclusion drops the agreement (internal/access/synced/plan/plan.go:94), with the directory's inode and its files' identities, and
 # private.go:70, :181 and :201 check nothing without those.
 # CONTROL=1: she excludes nothing.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/app/keys && as alice rule set /team/app/keys --readers alice >/dev/null 2>&1 || exit 2
 echo secret | as alice put - /team/app/keys/release && as alice sync $T/folder /team || exit 2

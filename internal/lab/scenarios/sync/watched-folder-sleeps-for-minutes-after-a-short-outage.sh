@@ -4,7 +4,6 @@
 # some 140 s, and says nothing, though an idle run takes a few ms. After a longer outage it goes on within a second.
 # Cause: internal/cli/synced.go:205-206 counts the wait for the servers as the cost of an idle run, and sleeps ten times as long.
 # CONTROL=1: there is no outage.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/folder && echo one >$T/folder/plan || exit 2
 background bob $T/watch.log sync --watch -v $T/folder /team
