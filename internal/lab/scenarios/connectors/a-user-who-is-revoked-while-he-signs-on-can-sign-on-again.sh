@@ -3,6 +3,7 @@
 # his joining the group signon, as by a pause or a slow link, the service then puts the revoked user into that group. He enrols another device and reads.
 # Cause: finishJoining (internal/access/signon/people.go:203-209) looks at the device in one policy, and AddToGroup changes whichever is the latest, and tries
 # again past a rival's amendment. The enrolment itself has a check for that (EnrolIf).
+# Runs only by name: its rounds take minutes.
 . "$(dirname "$0")/lib.bash"
 cluster
 provider

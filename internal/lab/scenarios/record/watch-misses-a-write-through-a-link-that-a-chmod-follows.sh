@@ -3,7 +3,6 @@
 # One write through an outside name is followed by a chmod of the watched name. The watcher, and the log of the tree, show the chmod and no write.
 # Cause: findLinkedWrites (internal/task/history/watchlinks.go:38) knows such a write only by the Version that the file has at the end of the stretch.
 # CONTROL=1 leaves the chmod out.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 build; up
 program
