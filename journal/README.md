@@ -78,14 +78,15 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [what-a-resume-replays](what-a-resume-replays.md): why a resume took minutes, and what it may skip.
 - [sealing-first](sealing-first.md) (replaced): why a command reports nothing before its seal, and what that costs.
 - [a-thiefs-branch](a-thiefs-branch.md): resuming where a revoked administrator has been at work.
-- [saving-again](saving-again.md): repeating cut-off saves without destroying anybody's work.
+- [saving-a-state-again](saving-a-state-again.md): leaving a state that the device once had.
+- [saving-again](saving-again.md) (replaced in part): repeating cut-off saves without destroying anybody's work.
 - [a-full-home](a-full-home.md): keeping an alarm, and going on, when a client's disk is full.
 - [proving-a-log](proving-a-log.md): showing that no version was left out.
 - [wrong-clocks](wrong-clocks.md): expiry that no single clock can hurry.
 - [a-note-carries-its-endorsements](a-note-carries-its-endorsements.md) (replaced): proving nodes and root keys that a note's reader has not seen.
 - [purging](purging.md): erasing one file's contents from packs, the log and the bucket.
 - [a-person-confirms-the-first-root-keys](a-person-confirms-the-first-root-keys.md): one step in place of endorsements and sponsors.
-- [a-rename-and-its-refill-as-one-update](a-rename-and-its-refill-as-one-update.md): saving again under a quota, with no forecast.
+- [a-rename-and-its-refill-as-one-update](a-rename-and-its-refill-as-one-update.md) (replaced): saving again under a quota, with no forecast.
 - [sweeps-that-a-purge-waits-for](sweeps-that-a-purge-waits-for.md): erasing versions that have expired.
 
 ## Ordering
@@ -157,7 +158,13 @@ The other decisions follow by topic. [Bugs](bugs/README.md) and [reviews](review
 - [a-synced-folder](a-synced-folder.md): a record in the folder, files that are only moved away, and what backups broke.
 - [signing-on](signing-on.md): who could become whom, once a provider's word enrols devices.
 - [dates-and-epochs](dates-and-epochs.md): placing a date by a vote of clocks, and the log of a tree.
-- [a-gateway](a-gateway.md): holding WebDAV's changes back for one conditional update.
+- [a-gateway](a-gateway.md) (replaced): holding WebDAV's changes back for one conditional update.
+- [judging-a-request-at-its-save](judging-a-request-at-its-save.md): the gateway's plans, conditions and locks.
+- [what-a-sync-may-believe](what-a-sync-may-believe.md): durable agreement, deletions that can be put back, and signs of a private file.
+- [a-home-and-its-guests](a-home-and-its-guests.md): what belongs to a home, and what to one command.
+- [one-decision-for-unsaved-writes](one-decision-for-unsaved-writes.md): one pure function for a save, an open and a stat.
+- [a-queue-that-has-lost-its-lease](a-queue-that-has-lost-its-lease.md): deferring ends until the queue is settled.
+- [a-lock-waits-for-its-updates](a-lock-waits-for-its-updates.md): no part of a lock passes on ahead of an update in doubt.
 - [one-read-per-call](one-read-per-call.md): fresh answers without a read for each name in a path.
 - [speeding-up-the-mount](speeding-up-the-mount.md): where its time goes.
 - [filling-one-directory](filling-one-directory.md): many threads, and the kernel's one lock.
