@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"forkguard.dev/forkguard/client"
@@ -77,9 +78,15 @@ func checkExposure(ctx context.Context, c *client.Client, links []string, target
 	}
 	rules, err := c.Rules(ctx)
 	for _, rule := range rules {
-		isReached := rule.Readers != nil && (IsWithin(target, rule.Path) || IsWithin(rule.Path, target))
+		if rule.Readers == nil {
+			continue
+		}
+		reached := target
+		if IsWithin(rule.Path, target) { // All below the target is fetched too.
+			reached = rule.Path
+		}
 		for _, link := range links {
-			if isReached && !IsWithin(link, rule.Path) {
+			if client.LeftPrivate(slices.Values([]string{rule.Path}), reached, link) != "" {
 				return refusef("%s leads to %s, and %s has readers of its own: name that place yourself", link, target, rule.Path)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"forkguard.dev/forkguard/client"
@@ -79,7 +80,7 @@ func (r *run) list(ctx context.Context) error {
 }
 
 // holdStill has all listings come from one moment, so that each is the one that its hash covers.
-// If the top's hash is the one of the last run, the home has them all.
+// If the top's hash is the one of the last run, the home usually has them all.
 func (r *run) holdStill(ctx context.Context) error {
 	if r.saved.tree.Top().Tree == r.record.top.Agreed[plan.Saved].Sum {
 		return nil
@@ -100,12 +101,14 @@ func (r *run) recall(ctx context.Context, dir *plan.Entry, prefix string) bool {
 	if agreed.Kind != plan.Dir || !agreed.Mark.Flag || agreed.Sum != dir.Now[plan.Saved].Sum {
 		return false
 	}
-	if r.mayBeForged(ctx, prefix) {
+	if r.mustList(ctx, prefix) {
 		return false
 	}
 	for _, e := range dir.Children {
 		now := &e.Now[plan.Saved]
-		*now = e.Agreed[plan.Saved]
+		if *now = e.Agreed[plan.Saved]; now.Kind == plan.Dir {
+			now.Mark.Flag = false
+		}
 		switch {
 		case now.Kind == plan.None:
 		case len(r.Exclude) > 0 && r.Exclude.Match(prefix+e.Name, now.Kind == plan.Dir):
@@ -118,10 +121,12 @@ func (r *run) recall(ctx context.Context, dir *plan.Entry, prefix string) bool {
 	return true
 }
 
-// mayBeForged reports whether a directory is protected. Colluding users can forge the hashes above such a one.
-func (r *run) mayBeForged(ctx context.Context, prefix string) bool {
-	chain, err := r.client.ChainOf(ctx, r.remote(prefix+"_"))
-	return chain != 0 || err != nil
+// mustList reports whether a directory's hash says too little. Colluding users can forge those above a protected one.
+// It also learns whether the directory is private, which changes no hash while it is empty.
+func (r *run) mustList(ctx context.Context, prefix string) bool {
+	dir := r.remote(prefix)
+	chain, err := r.client.ChainOf(ctx, inside(dir))
+	return chain != 0 || err != nil || r.notePrivate(ctx, dir) != nil
 }
 
 func (r *run) listDir(ctx context.Context, dir *plan.Entry, prefix string, info *client.Info) error {
@@ -144,6 +149,10 @@ func (r *run) listDir(ctx context.Context, dir *plan.Entry, prefix string, info 
 				e.Now[plan.Saved].Kind = plan.Unknown // unless it is listed
 			}
 		}
+	}
+	isLater := func(child *client.Info) bool { return child.Epoch != info.Epoch }
+	if slices.ContainsFunc(listing.Entries, isLater) || len(listing.Entries) == 0 && info.Tree != [32]byte{} {
+		dir.Now[plan.Saved].Mark.Flag = true // The home lacked the listing, so it may not be the one that the hash covers.
 	}
 	var names []string
 	var infos []*client.Info
@@ -169,6 +178,9 @@ func (r *run) listOne(ctx context.Context, e *plan.Entry, name string, info *cli
 	switch {
 	case r.Exclude.Match(name, info.IsDir()):
 		*now = plan.State{Kind: plan.Excluded}
+		if info.IsDir() {
+			r.notePrivate(ctx, r.remote(name)) // It may be excluded because this device may not look there.
+		}
 		return
 	case transfer.IsSpecial(info):
 		*now = plan.State{Kind: plan.Unknown}
@@ -191,7 +203,7 @@ func (r *run) listOne(ctx context.Context, e *plan.Entry, name string, info *cli
 
 // noteTrees sets or clears the Flag of each agreed directory, and reports whether it is set for this one.
 func (r *run) noteTrees(dir *plan.Entry) bool {
-	isWhole := dir.Now[plan.Saved].Kind == plan.Dir && !dir.HoldsMore[plan.Saved]
+	isWhole := dir.Now[plan.Saved].Kind == plan.Dir && !dir.HoldsMore[plan.Saved] && !dir.Now[plan.Saved].Mark.Flag
 	for _, e := range dir.Children {
 		if e.Agreed[plan.Saved].Kind == plan.Dir {
 			isWhole = r.noteTrees(e) && isWhole

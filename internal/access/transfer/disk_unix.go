@@ -3,13 +3,14 @@
 package transfer
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 const (
@@ -21,6 +22,12 @@ const (
 func SavedMode(local fs.FileMode) *fs.FileMode { return new(local & modeBits) }
 
 func hasMode(local fs.FileInfo, mode fs.FileMode) bool { return local.Mode()&modeBits == mode }
+
+// isOnlyOurs reports whether a file is this account's, has one name, and allows no more than a mode does.
+func isOnlyOurs(_ *os.File, info fs.FileInfo, mode fs.FileMode) bool {
+	stat := fileid.StatOf(info)
+	return info.Mode()&^mode == 0 && !stat.IsAnothers && stat.Links == 1
+}
 
 func isSameTime(local, saved time.Time) bool { return local.Equal(saved) }
 
@@ -40,19 +47,4 @@ func (t *target) setModTime(name string, modTime time.Time) error {
 		return &fs.PathError{Op: "utimes", Path: name, Err: err}
 	}
 	return nil
-}
-
-// nextData returns the first stretch from an offset on that may be no hole. It moves the file's own offset.
-func nextData(f *os.File, offset, size int64) (start, end int64) {
-	start, err := f.Seek(offset, unix.SEEK_DATA)
-	if errors.Is(err, unix.ENXIO) {
-		return size, size
-	}
-	if err == nil {
-		end, err = f.Seek(start, unix.SEEK_HOLE)
-	}
-	if err != nil {
-		return offset, size
-	}
-	return min(start, size), min(end, size)
 }

@@ -77,3 +77,6 @@ func (c *countingConn) Close() error {
 	c.counters.open.Delete(&c.Conn)
 	return c.Conn.Close()
 }
+
+// NetConn returns the connection beneath, for socket.DiscardOnClose.
+func (c *countingConn) NetConn() net.Conn { return c.Conn }

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/durable"
+	"forkguard.dev/forkguard/internal/sys/longlock"
 )
 
 // Each node erases for itself whatever the policy has purged, so one that was down does when it has caught up.
@@ -55,10 +55,17 @@ func (r *replica) eraseLoop() {
 			r.node.config.Logger.Error("cannot erase purged contents; trying again", "error", err)
 			pause = purgeRetry
 		}
+		r.cannotErase.Store(pause == purgeRetry)
 	}
 }
 
 func (e *eraser) step() error {
+	if e.node.blocks.TakeNewDisk() && len(e.erased) > 0 {
+		e.erased, e.settled = nil, nil
+		if err := os.RemoveAll(e.node.path(erasedFile)); err != nil {
+			return err
+		}
+	}
 	if !e.Status().Ready {
 		return nil
 	}
@@ -102,7 +109,7 @@ func (n *Node) redactOldLogs() error {
 
 // A logCut lets the log be cut once at a time.
 type logCut struct {
-	mu      sync.Mutex
+	mu      longlock.Mutex
 	horizon uint64 // as it was before the last
 }
 
