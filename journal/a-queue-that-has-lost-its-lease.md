@@ -29,4 +29,13 @@ A holder can still lose its lease if its link or its disk stalls for a term, or 
 
 ## What it cost
 
-Not measured yet.
+One run each of `SYSTEMS="default writeback" PARTS="untar clone sqlite" bench/mount.sh`, with a tree of 141 files. It covers this change, [the rule for locks](a-lock-waits-for-its-updates.md) and [the one decision](one-decision-for-unsaved-writes.md). The machine was shared, at a load average of 365 on 32 cores, and both programs ran at once at the lowest priority. So the times, which differ up to threefold in both directions, say nothing. The round trips are within 7% of each other, but for one row that fell. A large tree was not measured.
+
+| round trips (seconds) | 250a4590 | after |
+| --- | ---: | ---: |
+| untar | 464 (10.5) | 468 (12.3) |
+| the same, `--writeback` | 141 (4.8) | 151 (10.5) |
+| `git clone` | 457 (9.8) | 467 (23.9) |
+| the same, `--writeback` | 217 (14.4) | 167 (4.7) |
+| 200 commits of SQLite | 1,035 (37.2) | 1,022 (31.6) |
+| the same, `--writeback` | 1,187 (28.9) | 1,235 (35.0) |
