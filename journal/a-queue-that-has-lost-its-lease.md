@@ -27,9 +27,20 @@ A holder can still lose its lease if its link or its disk stalls for a term, or 
 
 **The recorder** had missed all of this. Its appends were synced at once, its followers ran on no `--writeback` mount, other programs' locks mostly kept changes from being deferred, and no mount was ever cut off. The workload `lapses` has two mounts of its own. Against 250a4590, 3 of its first 7 rounds failed: a stale `stat`, a follower that read what later moved, and a truncation that was confirmed and not made. It did not show the erased append, which needs a new lease within a few milliseconds.
 
+We first kept the faults going until every rule had enough to judge. On three starved cores no `git push` outlasted the pause between two faults, and a run took over 400 s. Faults now go on for at most 40 s more, and the work then continues without them.
+
 ## What it cost
 
-One run each of `SYSTEMS="default writeback" PARTS="untar clone sqlite" bench/mount.sh`, with a tree of 141 files. It covers this change, [the rule for locks](a-lock-waits-for-its-updates.md) and [the one decision](one-decision-for-unsaved-writes.md). The machine was shared, at a load average of 365 on 32 cores, and both programs ran at once at the lowest priority. So the times, which differ up to threefold in both directions, say nothing. The round trips are within 7% of each other, but for one row that fell. A large tree was not measured.
+An independent test timed 40 rounds of work that mixes appends with other use of a file, with `--writeback` 30 ms from the servers, on a shared machine. Each such append now waits for its update. It found git, tar and SQLite unchanged on loopback.
+
+| seconds | 250a4590 | after |
+| --- | ---: | ---: |
+| an append beside an open reader, and a `mkdir` | 0.29 | 5.6 |
+| a write, an append, `cat` and `rm` | 0.45 | 4.2 |
+| `grep`, and else `echo >>` | 0.31 | 2.2 |
+| an append through `fopen`'s `a+` | 0.24 | 1.8 |
+
+We made one run each of `SYSTEMS="default writeback" PARTS="untar clone sqlite" bench/mount.sh`, with a tree of 141 files. It covers this change, [the rule for locks](a-lock-waits-for-its-updates.md) and [the one decision](one-decision-for-unsaved-writes.md). The machine was shared, at a load average of 365 on 32 cores, and both programs ran at once at the lowest priority. So the times, which differ up to threefold in both directions, say nothing. The round trips are within 7% of each other, but for one row that fell. A large tree was not measured.
 
 | round trips (seconds) | 250a4590 | after |
 | --- | ---: | ---: |

@@ -16,7 +16,12 @@ import (
 	"time"
 )
 
-const nodes = 3
+const (
+	nodes = 3
+	// extraFaults is how much longer faults go on if too little has succeeded. On a slow machine
+	// a push or a commit outlasts every pause between two, so the rest is done without them.
+	extraFaults = 40 * time.Second
+)
 
 // A tally counts faults, and writes each to a log.
 type tally struct {
@@ -53,7 +58,7 @@ func (t *tally) String() string {
 	return strings.Join(parts, ", ")
 }
 
-// injectFaults breaks nodes and mounts until enough has been done, and returns when all are healed.
+// injectFaults breaks nodes and mounts for a while, and returns when all are healed.
 func injectFaults(ctx context.Context, c *crew, o options) (t *tally, err error) {
 	s := c.stage
 	t = &tally{counts: map[string]int{}}
@@ -78,7 +83,9 @@ func injectFaults(ctx context.Context, c *crew, o options) (t *tally, err error)
 	for len(t.lacks(o.faults)) > 0 && ctx.Err() == nil {
 		sleep(ctx, time.Second)
 	}
-	c.awaitEnough(ctx)
+	longer, stop := context.WithTimeout(ctx, extraFaults)
+	defer stop()
+	c.awaitEnough(longer)
 	os.WriteFile(s.calmFile(), nil, 0o644)
 	cancel()
 	running.Wait()

@@ -57,8 +57,8 @@ type lapse struct {
 
 func runLapse(w *worker) {
 	op := "no fault"
-	if w.mayBreakMount() {
-		op = lapseOps[int(w.serial)%len(lapseOps)]
+	if w.mayBreakMount() || strings.Contains(w.Faults, "mounts") && w.finished < len(lapseOps) {
+		op = lapseOps[w.finished%len(lapseOps)]
 	}
 	w.do(event{Op: op, Path: "lapses/" + w.unique()}, func(e *event) error {
 		l := &lapse{worker: w, here: w.folder(lapsing) + "/" + e.Path, there: w.folder(rival) + "/" + e.Path, appended: map[string][]string{}}

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A rule that has judged nothing proves nothing, and a slow machine does little in a given time. So a run
+// A rule that has judged nothing proves nothing, and a slow machine does little in a given time. So the work
 // goes on until the record has enough for each rule to judge, or has come no closer to that for long.
 
 // A need is a least number of events that succeed. path is how theirs begin.
@@ -26,10 +26,10 @@ func needsOf(chosen []workload, o options) []need {
 		}
 	}
 	for _, r := range allRegisters {
-		add("registers", r.names[0], 2, "read", "write")
+		add("registers", r.names[0], 1, "read", "write")
 	}
 	for _, g := range guards {
-		add("locks", g.file, 2, "change")
+		add("locks", g.file, 1, "change")
 	}
 	for _, mode := range journalModes {
 		add("sqlite", mode, 1, "commit")

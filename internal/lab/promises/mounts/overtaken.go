@@ -84,7 +84,7 @@ var races = []race{
 }
 
 func runRace(w *worker) {
-	next := int(w.serial)
+	next := w.finished
 	if w.Machine.Writeback { // so that the two workers soon have run them all
 		next += len(races) / 2
 	}
