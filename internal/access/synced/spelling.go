@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 	"forkguard.dev/forkguard/internal/access/transfer"
@@ -36,6 +37,9 @@ func splitRespelled(removals, makes []*plan.Step) (early, late []*plan.Step) {
 
 func foldLast(name string) string { return path.Dir(name) + "/" + transfer.Fold(path.Base(name)) }
 
+// nameMemory is longer than the kernel remembers that it has found a name on a FUSE disk.
+const nameMemory = 2 * time.Second
+
 // respell is for a new directory whose name the disk takes for another's. If that one stays only for what is excluded, it gets the new name.
 func (r *round) respell(s *plan.Step) {
 	r.record.mu.Lock()
@@ -60,6 +64,9 @@ func (r *round) respell(s *plan.Step) {
 			between := path.Join(path.Dir(old), transfer.PartialPrefix+rand.Text())
 			if err := r.root.Rename(old, between); err != nil {
 				return err
+			}
+			for began := time.Now(); !r.isMissing(s.Path) && time.Since(began) < nameMemory; {
+				time.Sleep(nameMemory / 20)
 			}
 			if err := r.root.Rename(between, s.Path); err != nil {
 				return errors.Join(err, r.root.Rename(between, old))
