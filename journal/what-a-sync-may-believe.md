@@ -33,4 +33,13 @@ Excluded directories can be huge, so only 4,096 of their entries are looked at. 
 
 ## What it costs
 
-It is measured with `bench/sync.sh`.
+These are milliseconds of the command's CPU, as medians of three alternating runs, with files of 4 KB on ext4 and one node.
+
+| | 20 files, 250a4590 | now | 3,000 files, 250a4590 | now |
+| --- | ---: | ---: | ---: | ---: |
+| the first run, sending | 86 | 103 | 1188 | 1625 |
+| the first run, fetching | 79 | 76 | 1359 | 1393 |
+| nothing to do | 46 | 51 | 68 | 71 |
+| `get -r --delete`, nothing to do | 54 | 52 | 600 | 726 |
+
+The machine was shared, at a load average of over 200, so elapsed times say little: sending 3,000 files took 3.9 to 8.9 s before, and 4.6 to 8.5 s now. The wait for the flush that sending now needs was not measured on a quiet disk, and the manual's table has not been measured again.

@@ -6,7 +6,7 @@ Date: 2027-01-10. Status: fixed.
 
 **Cause.** A restore was known only by its record, which can come long before or after the files.
 
-**Fix.** The record remembers a hash of each earlier version. A file that has one of those again, with an earlier time, is kept as a conflict. An earlier time alone would not do, since `mv`, `tar` and a colleague's fast clock give that too. A file that was in the folder all along, as after `mv f.bak f`, counts as an edit.
+**Fix.** The record remembers a hash of each earlier version. A file that has one of those again, with an earlier time, is kept as a conflict. An earlier time alone would not do, since `mv`, `tar` and a colleague's fast clock give that too. A file that was in the folder all along, as after `mv f.bak f`, counts as an edit. The first fix forgot a version once it had met it, and an independent test showed that a second restore then went through. It is now forgotten only on a disk that has no times of birth.
 
 **Test.** `TestABackupThatIsRestoredBetweenRunsReplacesNothing`, and `sync-takes-a-backup-that-is-restored-over-its-folder-for-edits`.
 

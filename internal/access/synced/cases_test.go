@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // cases gives each its own directory of one cluster, and two folders that have synced some files, which hold their own names.
@@ -469,6 +470,18 @@ func TestABackupThatIsRestoredBetweenRunsReplacesNothing(t *testing.T) {
 	cases(t, []string{"f"}, map[string]func(*testing.T, *machine, *machine){
 		"the record first": restored(record, file),
 		"only the file":    restored(file, func(*machine, string) {}),
+		"twice": func(t *testing.T, _, bob *machine) {
+			if fileid.BirthOf(bob.path("f")) == 0 {
+				return // Such a disk cannot tell this from moving the first one back.
+			}
+			bob.write("f", "later")
+			bob.sync()
+			for range 2 {
+				file(bob, "")
+				bob.sync()
+			}
+			bob.holds("f=later", "f.conflict=f", "f.conflict=f")
+		},
 		"an undo is an edit": func(t *testing.T, _, bob *machine) {
 			bob.write("f", "new")
 			bob.sync()

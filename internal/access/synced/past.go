@@ -54,7 +54,8 @@ func (r *run) forgetRestored(steps []plan.Step) (found bool) {
 		if !replaces || now.Kind != plan.File || now.Mark.ModTime >= agreed.Mark.ModTime || len(r.record.past) == 0 {
 			continue
 		}
-		if wasAround, _ := r.wasBornBy(s.Path, agreed.Mark); wasAround && now.Mark.ID != agreed.Mark.ID { // Its user has moved it back.
+		wasAround, knowsBirths := r.wasBornBy(s.Path, agreed.Mark)
+		if wasAround && now.Mark.ID != agreed.Mark.ID { // Its user has moved it back.
 			continue
 		}
 		if known == nil {
@@ -67,7 +68,7 @@ func (r *run) forgetRestored(steps []plan.Step) (found bool) {
 		if hash := versionHash(s.Path, read.Sum); err == nil && known[hash] {
 			r.Say(r.local(s.Path) + " is an earlier version again, as after a restore; to have it replace the later one, move it back to that name")
 			r.record.agree(s.Path, s.Entry, plan.Pair{})
-			known[hash], found = false, true
+			known[hash], found = knowsBirths, true // Without those, only forgetting it lets its user move it back.
 		}
 	}
 	if found {
