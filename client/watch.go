@@ -21,10 +21,11 @@ func (c *Client) Watch(ctx context.Context, path string) (*Watcher, error) {
 }
 
 // WatchFrom is Watch that goes on where a Watcher of the same path has left off, on this client or another.
+// It fails with [ErrExpired] if the history in which the bookmark was made has since been lost in a restore or a fork.
 func (c *Client) WatchFrom(ctx context.Context, path, bookmark string) (*Watcher, error) {
 	w, err := c.Watch(ctx, path)
 	if err == nil {
-		err = w.watcher.GoOnFrom(bookmark)
+		err = w.watcher.GoOnFrom(ctx, bookmark)
 	}
 	if err != nil {
 		return nil, err
@@ -39,7 +40,6 @@ func (w *Watcher) Bookmark() string { return w.watcher.Bookmark() }
 // first. Each is proved to be in the history that this device has accepted. A
 // directory that is moved or removed is one change, even if it is above the path.
 // A write through a hard link outside the path is reported under the name that it used.
-// Of several such writes to one file between two reads, only the last is.
 func (w *Watcher) Next(ctx context.Context) ([]RecentChange, error) {
 	changes, err := w.watcher.Next(ctx)
 	if err != nil {

@@ -71,8 +71,10 @@ type Config struct {
 	Activity *meter.Activity // is told when slow work advances, unless it is nil
 	Stats    *meter.Stats    // to add to; the default is one of its own
 	OnAlarm  func(*Alarm)
-	Logger   *slog.Logger
-	Clock    func() time.Time // the calendar; the default is time.Now
+	// OnCopy, unless nil, is called when another copy of the home turns out to have signed updates. It must not call the device.
+	OnCopy func()
+	Logger *slog.Logger
+	Clock  func() time.Time // the calendar; the default is time.Now
 }
 
 // A Device is safe for concurrent use. Its methods are what other packages may ask of the parts.
@@ -152,7 +154,7 @@ func Open(c Config) (*Device, error) {
 	d.gate.updateAged(time.Now())
 	d.reader.batcher.Start(d.reader.sendReads)
 	for i, r := range unsettled {
-		d.pipeline.inFlight = append(d.pipeline.inFlight, &signedOp{op: d.verifier.Pending[i], request: r, size: len(codec.Encode(r))})
+		d.pipeline.inFlight = append(d.pipeline.inFlight, &signedOp{op: d.verifier.Pending[i], request: r, size: len(codec.Encode(r)), foundInCopy: d.verifier.Copied})
 	}
 	d.reader.inherited.Store(len(unsettled) > 0)
 	if !d.verifier.Sealed() && d.verifier.Receipt == nil {

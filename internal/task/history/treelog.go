@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/fault"
 	"forkguard.dev/forkguard/internal/task"
 )
@@ -38,14 +39,11 @@ type treeLog struct {
 // eachAfterEpoch begins again, with what is left, if the horizon moves meanwhile.
 func (l *treeLog) eachAfterEpoch(ctx context.Context, since uint64) error {
 	for tried := uint64(0); ; {
-		oldest := firstEpoch(l.Client)
-		if _, isJob := l.Client.JobSince(); !isJob {
-			horizon, err := l.Client.Device().Horizon(ctx)
-			if err != nil {
-				return fault.At("read", "retention", err)
-			}
-			oldest = max(oldest, horizon.Size())
+		horizon, err := l.Client.Device().Horizon(ctx)
+		if err != nil {
+			return fault.At("read", "retention", err)
 		}
+		oldest := max(firstEpoch(l.Client), horizon.Size())
 		if since < oldest && oldest > 1 {
 			l.Horizon = oldest
 		}
@@ -84,8 +82,15 @@ func (l *Log) stateAt(ctx context.Context, epoch uint64) (task.Found, error) {
 func (l *treeLog) eachAfter(ctx context.Context, from task.Found) error {
 	to := l.rest
 	isKnown := from.Answer != nil && to.Answer != nil
+	isUntouched := isKnown && untouched(&from, &to)
+	if isUntouched {
+		var err error
+		if isUntouched, err = l.hasKeptItsWay(ctx, &from, &to); err != nil {
+			return err
+		}
+	}
 	switch length := to.Epoch - from.Epoch; {
-	case isKnown && untouched(&from, &to):
+	case isUntouched:
 	case isKnown && from.Status != format.OK && to.Status != format.OK && length > shortStretch && !l.Exhaustive:
 		l.addUnproven(Stretch{from.Epoch + 1, to.Epoch})
 	case isKnown && length <= watchEpochs:
@@ -108,6 +113,21 @@ func (l *treeLog) eachAfter(ctx context.Context, from task.Found) error {
 	return nil
 }
 
+// hasKeptItsWay reports whether the directories above the path have the same versions in two states. One
+// that was moved aside and back has another, and something else may have been at the path meanwhile.
+func (l *treeLog) hasKeptItsWay(ctx context.Context, from, to *task.Found) (bool, error) {
+	if !slices.Equal(from.Tags, to.Tags) {
+		return false, nil
+	}
+	before, err := statAll(ctx, l.Client, from.Epoch, statsAbove(from.Tags))
+	if err != nil {
+		return false, err
+	}
+	after, err := statAll(ctx, l.Client, to.Epoch, statsAbove(to.Tags))
+	isSame := func(a, b *state.Child) bool { return a != nil && b != nil && a.Entry.Version == b.Entry.Version }
+	return slices.EqualFunc(before, after, isSame), err
+}
+
 // addUnproven joins a stretch to the later one that it touches.
 func (l *Log) addUnproven(s Stretch) {
 	if last := len(l.Unproven) - 1; last >= 0 && l.Unproven[last].First == s.Last+1 {
@@ -118,8 +138,11 @@ func (l *Log) addUnproven(s Stretch) {
 }
 
 func (l *treeLog) eachInRecords(ctx context.Context, from, to *task.Found) error {
-	w := &Watcher{client: l.Client, path: l.Path, seen: *to, reported: from.Epoch, oldestPolicy: from.Policy.Number, hadLinks: holdsLinks(from)}
+	w := &Watcher{client: l.Client, path: l.Path, seen: *to, reported: from.Epoch, oldestPolicy: from.Policy.Number, hadLinks: hasLinks(&from.Entry)}
 	changes, err := w.changesUpTo(ctx, to.Epoch)
+	for _, s := range w.unreadable {
+		l.addUnproven(s)
+	}
 	for _, change := range slices.Backward(changes) {
 		if !l.visit(change) {
 			return errEnough
