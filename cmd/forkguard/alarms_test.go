@@ -92,7 +92,7 @@ func TestRecoveryKeepsWhatTheOtherSideOfAForkSaved(t *testing.T) {
 	s.ok(`forkguard dev up c --hostile --nodes 1; echo 0 | alice put - /plan; echo 0 | alice put - /old; forkguard dev attack c fork bob
 		echo alice | alice put - /plan; echo alice | alice put - /old; echo bob | bob put - /plan; bob rm /old
 		forkguard dev attack c --stop; alice resume $(alice resume)`)
-	s.exits(1, "bob recover --save-again", "yours is /plan.cut-off", "NOT saved again: remove /old")
+	s.exits(0, "bob recover --save-again", "yours is /plan.cut-off", "/old stays")
 	s.prints("carol cat /plan /plan.cut-off /old", "alice\nbob\nalice\n")
 }
 

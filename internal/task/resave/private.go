@@ -3,6 +3,7 @@ package resave
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -131,7 +132,7 @@ func (f *zoneFinder) check(ctx context.Context, x *CutOff) error {
 		if zone := f.inside(ctx, dir); zone.err != nil {
 			return zone.err
 		} else if zone.depth != depthOf(dir) || !zone.isPrivate {
-			return fault.At("save in", dir, fault.ErrExposed)
+			return fmt.Errorf("%w, for %s", fault.ErrExposed, dir)
 		}
 	}
 	if x.change.ZoneDepth == 0 {
