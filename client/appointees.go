@@ -112,7 +112,12 @@ func (c *Client) hideNamesFromDismissed(ctx context.Context, op, user string) er
 		c.log.Warn(`former readers can still test guesses of new names, until an administrator runs "forkguard rekey"`)
 		return nil
 	}
-	return c.hideNewNames(ctx, op, user, format.Path{})
+	err := c.hideNewNames(ctx, op, user, format.Path{})
+	if err == nil || ctx.Err() != nil || errors.Is(err, ErrNoAnswer) || errors.Is(err, ErrTampering) {
+		return err
+	}
+	c.log.Warn("a directory can get no new tags", "error", err) // whatever a thief has done to it, he is out
+	return nil
 }
 
 // Appointees lists the devices that some devices of a user have enrolled and the administrators

@@ -274,8 +274,8 @@ func testARevocationWhoseGrantsExceedOneRequest(t *testing.T) {
 	s := stealKey(t)
 	s.alice.LimitGrants(1)
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
-	if steps := must(s.alice.FreshPolicy(s.alice.ctx)).Number - s.policy.Number; steps != 4 {
-		t.Errorf("four grants took %d amendments", steps)
+	if steps := must(s.alice.FreshPolicy(s.alice.ctx)).Number - s.policy.Number; steps != 5 {
+		t.Errorf("four grants and the new tags of /keys took %d amendments", steps)
 	}
 	s.checkShutOut()
 }

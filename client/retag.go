@@ -36,7 +36,7 @@ func (c *Client) hideNewNames(ctx context.Context, op, subject string, dirs ...f
 		}
 		err := c.retag(ctx, zone.ID)
 		isAny = isAny || err == nil
-		if errors.Is(err, errTooManyNames) || errors.Is(err, errTooBusy) {
+		if errors.Is(err, errTooManyNames) || errors.Is(err, errTooBusy) || errors.Is(err, errNotGranted) {
 			c.log.Warn("former readers of a directory can still test guesses of its new names", "rule", zone.ID, "error", err)
 		} else if err != nil {
 			return fail(op, subject, fmt.Errorf("that is done, but former readers can still test guesses of a directory's new names: %w", err))
