@@ -35,7 +35,7 @@ Processes of two releases also misread each other's requests. Each side now give
 
 **What is left.** A command that runs in a process that is killed fails, unless it stays or only prints. A `put` of a stream keeps a mount from its home until it ends. A `mount --at` cannot move, so it ends with its host and keeps a mount from its home. Nothing can work on the home of a suspended process.
 
-`as_guests_test.go` runs the command line's tests again, with a host of another folder, umask, zone and timeout for each command.
+`as_guests_test.go` runs the command line's tests again, with a host of another folder, umask, zone and timeout for each command. It showed that a guest missed the client's warnings and the reason for a root key, and wrote its output in pieces. CI does not run it yet, nor `internal/lab/promises/record-*.sh`, since none is known to be steady on a slow machine.
 
 ## Cost
 

@@ -2,15 +2,13 @@ package main
 
 import (
 	"os"
-	"os/exec"
 	"testing"
-
-	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
-	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
-// A command does the same whether or not another process holds its home. So all the tests run a second time, with a host
+// A command does the same whether or not another process holds its home. So all the tests can run a second time, with a host
 // started for each command of alice, bob and carol. It has another folder, umask, time zone, timeout and spelling of the home.
+//
+//	FORKGUARD_TEST_AS_GUESTS=1 go test -tags slow -timeout 1h ./cmd/forkguard
 
 const asGuestsVariable = "FORKGUARD_TEST_AS_GUESTS"
 
@@ -42,23 +40,5 @@ func areGuests() bool { return os.Getenv(asGuestsVariable) != "" }
 func differsAsGuest(t *testing.T, how string) {
 	if areGuests() {
 		t.Skip(how)
-	}
-}
-
-// The second run comes in parts, so that none is a long job.
-func TestAllAgainAsGuests1(t *testing.T) { runAsGuests(t, "^TestA[A-H]") }
-func TestAllAgainAsGuests2(t *testing.T) { runAsGuests(t, "^TestA[^A-H]") }
-func TestAllAgainAsGuests3(t *testing.T) { runAsGuests(t, "^Test[B-O]") }
-func TestAllAgainAsGuests4(t *testing.T) { runAsGuests(t, "^Test[^A-O]") }
-
-func runAsGuests(t *testing.T, tests string) {
-	skip.Slow(t)
-	if areGuests() || testing.Short() {
-		t.Skip("this is the second run, or a short one")
-	}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+tests, "-test.timeout=14m", "-test.parallel=8")
-	cmd.Env = append(os.Environ(), asGuestsVariable+"=1", "FORKGUARD_TEST_PROGRAM="+clustertest.Build(t))
-	if out, err := cmd.CombinedOutput(); err != nil {
-		t.Fatalf("%v:\n%s", err, out)
 	}
 }

@@ -25,6 +25,7 @@ type host struct {
 	client *client.Client
 	output string // the pipe to which the owner prints, as cmdproxy.PipeID gives it
 
+	signalled   context.Context // the owner's
 	staying     context.Context // ends when the guests that stay must leave
 	sendOn      context.CancelFunc
 	stopServing func()
@@ -36,8 +37,8 @@ type host struct {
 
 // startHost takes guests until leave is called.
 func (a *app) startHost(ctx context.Context, c *client.Client) (h *host, err error) {
+	h = &host{owner: a, client: c, signalled: ctx, output: cmdproxy.PipeID(os.Stdout), visitors: map[*visitor]bool{}}
 	ctx = context.WithoutCancel(ctx) // A signal is for the owner alone.
-	h = &host{owner: a, client: c, output: cmdproxy.PipeID(os.Stdout), visitors: map[*visitor]bool{}}
 	h.staying, h.sendOn = context.WithCancel(ctx)
 	h.stopServing, err = cmdproxy.Host{Accept: h.accept, Run: h.run}.Serve(ctx, a.home)
 	return h, err

@@ -76,7 +76,11 @@ func (h *host) leave() {
 	if a.printsToStdout() && !a.move.isClaimed.Load() && (isBusy || a.piped) {
 		os.Stdout.Close() // a guest, or its reader, may be waiting for the end of our output
 	}
-	defer a.sayIfSlow("forkguard: waiting for the other commands on %s, which run in this process", a.home)()
+	defer afterSlow(func() {
+		if isAwaited := a.columns > 0 || h.signalled.Err() != nil; isAwaited { // A script's command that has succeeded stays silent.
+			a.say("forkguard: waiting for the other commands on %s, which run in this process", a.home)
+		}
+	})()
 	began := time.Now()
 	for _, s := range []stage{finishing, closing} {
 		h.mu.Lock()

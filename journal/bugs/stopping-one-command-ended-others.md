@@ -12,4 +12,4 @@ Date: 2027-01-10. Status: fixed.
 
 **What it broke.** See [what failed](../a-home-and-its-guests.md#what-failed). Each case has a scenario, such as `a-stopped-mount-gives-up-its-locks` and `a-mount-restarts-beside-an-idle-guest`.
 
-**Cost.** A stopped command can exit late. It says why after three seconds.
+**Cost.** A stopped command can exit late. It says why after three seconds, at a terminal or after a signal. At first it always did, which put a line in the output of scripts on a slow machine.

@@ -1,7 +1,8 @@
 #!/bin/bash
 # People enrol and revoke devices while the service is killed at random moments. Whoever has failed tries once more.
 # That must succeed. Each person must then be in the group signon, the revoked device must be out, and the other must work.
-. "$(dirname "$0")/lib.bash"
+# Run it with the path of the program.
+. "$(dirname "$0")/../scenarios/connectors/lib.bash"
 cluster
 provider
 must as alice user admin bob yes

@@ -1,7 +1,8 @@
 #!/bin/bash
 # Two caches give hits under their leases, while a third adds, replaces and removes entries, and nodes and caches are paused and killed.
 # Every request is recorded. No hit may be older than a change that had returned before it was asked for. Misses are allowed, as in any outage.
-. "$(dirname "$0")/lib.bash"
+# Run it with the path of the program.
+. "$(dirname "$0")/../scenarios/connectors/lib.bash"
 need python3
 cluster --nodes 3
 must as alice cache create /cache --writers alice
