@@ -12,4 +12,5 @@ These three made the tags once.
 
 **The test.** `TestAnIdleDevicesFirstCallFindsWhatIsInADirectoryThatGotReaders`.
 
-**The cost.** One more round trip for the first call after a change of keys.
+**The cost.** One more round trip for the first call after a change of keys. With this fix and those of withdrawal, a small run of the peak took 909 and 941 µs of the
+clients' CPU for an operation, and 906 and 878 without them. Those runs alternated on a machine that CI kept full, so they could not show a few percent.
