@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says how a bug showed, its cause, its fix, its test and what the fix cost, as of its date.
-The manual lists those that are [still open](../../docs/known-issues.md).
+The README lists those that are [still open](../../README.md#known-issues).
 
 - [Servers and two users can backdate a horizon for a device that has done no recent work](a-backdated-horizon.md)
 - [A backup was destroyed by the next one](a-backup-destroyed-by-the-next.md)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // race makes n requests at once, and returns their statuses in rising order.
@@ -95,5 +96,15 @@ func TestAListingKeepsItsOriginAndAFileDoesNot(t *testing.T) {
 		if policy := header.Get("Content-Security-Policy"); strings.Contains(policy, "allow-same-origin") != keeps || strings.Contains(policy, "script") {
 			t.Errorf("%s has the policy %q", name, policy)
 		}
+	}
+}
+
+func TestPropertiesLeaveTheETag(t *testing.T) {
+	openbug.Expect(t)
+	s := newSite(t, Options{Writable: true})
+	before := s.gets("0123456789", 200, "/v1/tool")
+	s.expect(207, "PROPPATCH /v1/tool", `<propertyupdate xmlns="DAV:"><set><prop><p xmlns="urn:p">text</p></prop></set></propertyupdate>`)
+	if after := s.gets("0123456789", 200, "/v1/tool"); after != before {
+		openbug.Shown(t, "the ETag went from %s to %s", before, after)
 	}
 }

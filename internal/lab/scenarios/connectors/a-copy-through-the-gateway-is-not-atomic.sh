@@ -1,7 +1,6 @@
 #!/bin/bash
 # Each request to the gateway is atomic. A COPY is a read and then a write. COPY a to b beside COPY b to a exchanges the two files, where either order of
 # them leaves both alike. So a COPY can also replace a newer save of its destination with a version of its source that had been replaced before that save.
-# Cause: copyTo (internal/access/gateway/files.go:122-142) puts no check of the source's version into the update, unless the request has a condition.
 . "$(dirname "$0")/lib.bash"
 need python3
 cluster

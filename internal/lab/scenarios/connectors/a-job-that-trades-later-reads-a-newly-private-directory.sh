@@ -2,9 +2,6 @@
 # A traded token is kept out of every directory with readers of its own inside its paths, whenever that was made. `rule set --readers` also says
 # that tokens which are added from now on can read nothing of what the directory held. But a job that first asks the service after that command has
 # returned reads the private files with `get -r --at`, for up to a quarter of the rule's ttl (6 hours at most), with an unchanged client.
-# Cause: internal/access/signon/jobs.go:116-120 hands out the token that it made earlier (the first at its start) if that is still listed, though the
-# policy has changed since. That token holds the former keys and reaches back to the files. Honest nodes refuse its `cat --at`, but not the
-# read of a subtree above the private directory.
 . "$(dirname "$0")/lib.bash"
 cluster
 must as alice mkdir /out

@@ -2,8 +2,6 @@
 # A killed mount's deferred changes wait in the home, and are saved by the next mount or command. If a job uses the same home with `--home`, and
 # one of its commands runs in another of its processes, that command takes the device's log of deferred changes for its own, cannot decrypt it, and empties it.
 # The files, whose close had returned, are never saved. All that is left is the encrypted log in unsaved/, which no command reads.
-# Cause: the host sets a.home to the job's folder (internal/cli/home.go:358), but then parses the guest's --home into the same field (internal/cli/root.go:153).
-# So SaveDeferred (home.go:144) gets the device's home with the job's client, and replay (internal/access/writeback/replay.go:63-72) cuts the "damaged" log.
 [ -n "${OWN_MOUNTS:-}" ] || OWN_MOUNTS=1 exec unshare --mount bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 cluster

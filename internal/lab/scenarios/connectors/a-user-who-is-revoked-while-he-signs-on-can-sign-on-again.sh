@@ -1,8 +1,6 @@
 #!/bin/bash
 # After `revoke dave`, Dave cannot sign on again. If the revocation comes while the service is held up between a newcomer's enrolment and
 # his joining the group signon, as by a pause or a slow link, the service then puts the revoked user into that group. He enrols another device and reads.
-# Cause: finishJoining (internal/access/signon/people.go:203-209) looks at the device in one policy, and AddToGroup changes whichever is the latest, and tries
-# again past a rival's amendment. The enrolment itself has a check for that (EnrolIf).
 # Runs only by name: its rounds take minutes.
 . "$(dirname "$0")/lib.bash"
 cluster

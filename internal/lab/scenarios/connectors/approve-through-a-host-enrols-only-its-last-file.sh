@@ -1,8 +1,6 @@
 #!/bin/bash
 # While a mount, a gateway or the sign-on service holds the
 # administrator's home, `approve dave.txt erin.txt` enrols erin alone, prints her twice, and exits with 0.
-# Cause: readInput (internal/cli/input.go:135-145) keeps only the last file for the host to read. There, each file's name stands for that one input
-# (internal/cli/approve.go:80). --exclude-from packs all of its files for that reason.
 . "$(dirname "$0")/lib.bash"
 cluster
 invitation=$(as alice invite 2>/dev/null) || broken invite

@@ -2,8 +2,6 @@
 # `cache serve` never serves a replaced or removed entry, and any command on a home waits for what its mount has deferred.
 # Beside a `--writeback` mount of the same home, it serves an entry after `rm` on the mount has returned, and misses one that was just written.
 # A server on any other machine answers rightly. There is no fault.
-# Cause: the servers recall no lease for its own device, so a command that stays must call awaitMount before each piece of work
-# (internal/cli/home.go:156). The gateway and sync do. The handler in internal/cli/cache_serve.go:95 does not.
 [ -n "${OWN_MOUNTS:-}" ] || OWN_MOUNTS=1 exec unshare --mount bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 need python3

@@ -1,8 +1,6 @@
 #!/bin/bash
 # 504 is for servers that were silent for --timeout. Over a steady link of 5 Mbit/s, with default flags, every PUT of 24 MB gets
 # "504 no answer from the servers within 30s" and is not saved. `forkguard put` saves such a file over the same link.
-# Cause: the gateway's patience (internal/access/gateway/patience.go) is fed only when the body is read (files.go:167), and not by the client's progress as a command's
-# watchdog is. The upload takes 32 MB of the body at once (internal/device/content/write.go:16). A large COPY or DELETE does not feed it between its parts either (gateway.go:284).
 [ -n "${APART:-}" ] || APART=1 exec unshare --net bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 need ip tc curl

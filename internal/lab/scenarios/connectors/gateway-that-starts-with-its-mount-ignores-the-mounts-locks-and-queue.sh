@@ -2,9 +2,6 @@
 # Every answer of the gateway is fresh, any command on the home waits for deferred changes, and after a lost lock none saves.
 # A gateway that starts just after a mount of its home, as two services do at boot, never learns of that mount. For as long as it runs it serves old versions
 # of what a `--writeback` mount has closed, and its saves are not fenced by the mount's locks, so a former holder's PUT replaces the next holder's update.
-# Cause: the host takes guests before its mount is ready (internal/cli/home.go:210), and a guest copies a.mounted once, when it arrives (home.go:360).
-# Only a guest that has moved is kept waiting until then (home.go:335). Starting both at once, with no fault, hit that moment in 4 of 12 tries.
-# This script widens it with the deferred changes of a mount that was killed.
 [ -n "${OWN_MOUNTS:-}" ] || OWN_MOUNTS=1 exec unshare --mount bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 need python3 flock curl

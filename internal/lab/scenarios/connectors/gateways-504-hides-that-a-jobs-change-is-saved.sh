@@ -1,8 +1,6 @@
 #!/bin/bash
 # A 504 has a text that says whether a change may still be saved. Under a countersigned token, with the listeners away, a PUT and
 # a DELETE get the text for a change that was not saved, "no answer from the servers within 3s", though both are saved and the servers answered.
-# Cause: internal/access/gateway/gateway.go:300 waits for Confirm after the save. Its error is an ErrNoAnswer but no ErrMayApply, so
-# gateway.go:317-322 replaces its text and adds nothing. The same holds for a split DELETE or COPY whose later part meets silence.
 . "$(dirname "$0")/lib.bash"
 need curl
 cluster

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Run under another group, as by `sg` or `newgrp`, `get` gives a file that group. While a mount or a
 # gateway holds the home, the file gets that process's group instead, so its mode 640 opens it to other accounts than were meant. It exits with 0.
-# Cause: FilesID (internal/access/cmdproxy/share.go:53) compares the user, the root and the mount namespace, but no groups, and the host makes the file.
 . "$(dirname "$0")/lib.bash"
 need setpriv
 cluster

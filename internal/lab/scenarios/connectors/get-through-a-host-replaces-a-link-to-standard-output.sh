@@ -1,7 +1,6 @@
 #!/bin/bash
 # `get PATH LINK`, where LINK leads to /dev/stdout as a container's log files do, prints the file.
 # While a mount or a gateway whose own output goes to a file holds the home, it prints nothing, replaces the link with the file, and exits with 0.
-# Cause: the host asks isStream again (internal/cli/copy.go:236, internal/cli/input.go:107), and there the link leads to the host's output.
 . "$(dirname "$0")/lib.bash"
 cluster
 save /file hello

@@ -1,8 +1,6 @@
 #!/bin/bash
 # A Go build fails at its end if the servers tamper, or if the device is revoked. Once a build has fetched its entries, later builds on that
 # home use them and exit with 0 without a word, though the home has an alarm for a fork on whose side they were fetched. So they do after a revocation.
-# Cause: the front (internal/access/buildcache/gocache/gocache.go:150) answers from the local folder and starts no back unless something is missing, and
-# only a job's home is looked at when the build ends (gocache.go:75, internal/cli/cache_go.go:61).
 . "$(dirname "$0")/lib.bash"
 need go
 cluster --hostile --nodes 3

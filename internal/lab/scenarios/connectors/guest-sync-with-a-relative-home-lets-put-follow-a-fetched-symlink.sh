@@ -1,8 +1,6 @@
 #!/bin/bash
 # No command follows a local symlink that this device has fetched. A `sync` that runs in another process, such as a mount's or a gateway's, and that names the
 # home by a relative path, records its symlinks in a new folder below that process's working directory. A later `put` follows a colleague's link, and publishes a local secret.
-# Cause: the host parses the guest's --home into a.home (internal/cli/root.go:153, home.go:358), which sync takes for the home (internal/cli/synced.go:103).
-# Under a token the same happens with an absolute --home, since the job's folder is below that.
 . "$(dirname "$0")/lib.bash"
 cluster
 echo bobs-own-secret >secret

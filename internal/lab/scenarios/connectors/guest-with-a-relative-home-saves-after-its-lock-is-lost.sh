@@ -1,9 +1,6 @@
 #!/bin/bash
 # After a mount ends while a lock is held, commands on that home save nothing until the holder has closed the file. A command that runs in another
 # process, here a gateway's, and that names the home by a relative path as the manual's examples do, is not fenced. It saves over the next holder's confirmed update.
-# Cause: the host sets a.home (internal/cli/home.go:358), but then parses the guest's --home into the same field (internal/cli/root.go:153), and only await would
-# put that right. So holders.Fenced (home.go:147) looks below the host's working directory, or under a token beside the job's folder, and finds nothing.
-# SaveDeferred (home.go:144) and checkNoLoss (internal/cli/files.go:339) look there too.
 [ -n "${OWN_MOUNTS:-}" ] || OWN_MOUNTS=1 exec unshare --mount bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 need flock

@@ -1,8 +1,6 @@
 #!/bin/bash
 # Of several writers with the same If-Match, one wins and the others get 412, also for DELETE and MOVE. If they come at once, most losers get 404.
 # One after the other they get 412. A client that takes 404 after a DELETE for success, as many do, believes that it has won too.
-# Cause: internal/access/gateway/gateway.go:356 gives 412 for a missing file only to methods that make one, which DELETE is not. And once the condition has been
-# checked, the file is looked up again, by package webdav (files.go:41) or by Rename (files.go:91), whose "not found" is the answer.
 . "$(dirname "$0")/lib.bash"
 need python3
 cluster

@@ -2,8 +2,6 @@
 # docs/limits.md ("If one of these is interrupted, run it again"). Past 100,000 grants (4,000 devices and 26 directories with readers of their own),
 # a revocation sends the rest of the new keys after its amendment. If the service is killed in between, or its --timeout passes, `login --revoke` fails.
 # Run again, it says "is revoked" and exits with 0, but does nothing. Nobody but the administrators can then use the last directories, and nothing says why.
-# Cause: internal/access/signon/people.go:302 returns at once for a device that is marked as revoked, so that client.Revoke, whose repetition is what
-# sends the missing keys (client/amend.go:245), is never called again. Nor does the service's next start finish the work.
 # Runs only by name: it enrols 4,000 devices, which takes minutes.
 . "$(dirname "$0")/lib.bash"
 cluster

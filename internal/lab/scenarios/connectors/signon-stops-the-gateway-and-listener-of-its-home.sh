@@ -2,8 +2,6 @@
 # When `forkguard signon` starts on a home, a `gateway`, `cache serve`, `watch` or
 # `listen` that was running there gives the home up, and then waits for as long as the service runs. It keeps its port, so its callers hang with no answer.
 # Started in the other order, both work.
-# Cause: holdClient (internal/cli/home.go:194) marks every holder as a mount, so the service claims the home. A host with that mark takes no
-# command that has moved until its mount is ready (home.go:335), and the service never has one.
 . "$(dirname "$0")/lib.bash"
 cluster
 must as alice mkdir /out

@@ -3,7 +3,6 @@
 # With `--stale 10m`, which the manual says concerns only replaced and removed entries, `cache serve` goes on giving hits with no message, for up to
 # ten minutes after its token was revoked or has expired. For a user who was taken out of the readers it even fetches from the servers entries that
 # the machine never had.
-# Cause: internal/access/buildcache/index.go:72 and :95 answer from the listing by its age alone, and nothing drops it at a refusal or a change of the policy.
 . "$(dirname "$0")/lib.bash"
 need curl
 cluster

@@ -1,8 +1,6 @@
 #!/bin/bash
 # `sync --watch` goes on until it is signalled, also when a mount takes its home. With --exclude-from it ends with "forkguard: EOF" when
 # the home is mounted for the second time, and the folder's edits are no longer sent.
-# Cause: a guest passes its lists to its host as its input (internal/cli/exclude.go:79-94). The first host uses that up, and stayAndMove
-# (internal/cli/stay.go:112) does not rewind it for the next, as withRoot does.
 [ -n "${OWN_MOUNTS:-}" ] || OWN_MOUNTS=1 exec unshare --mount bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 cluster

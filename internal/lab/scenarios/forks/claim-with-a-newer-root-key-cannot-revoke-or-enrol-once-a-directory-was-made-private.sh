@@ -3,9 +3,7 @@
 # the only administrator's laptop is stolen. The steps of "When no administrator is left" then fail on the new device: "root claim --alone" takes
 # office and exits with 3, and "revoke", "approve" and "rekey" all fail with "this device lacks key 0 ... or the servers withhold it". So the stolen
 # laptop stays enrolled and reads what is saved from then on, and the new administrator can read no snapshot from before the private directory.
-# Cause: a change of root keys puts only each zone's next secret in escrow, and that leads back only to the zone's break (client/rekey.go:88).
-# The secrets from before it stay in escrow to the replaced keys alone. Without them, client/rekey.go:166 (maySkip) refuses every change of keys.
-# A claim on the device of an older colleague, who has those secrets, gets round it. CONTROL=1: no directory is made private.
+# CONTROL=1: no directory is made private.
 . "$(dirname "$0")/lib.bash"
 up
 as alice mkdir /keys && echo old | as bob put - /keys/old || exit 2

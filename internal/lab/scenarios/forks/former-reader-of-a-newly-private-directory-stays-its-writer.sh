@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Carol writes in /proj/docs. "rule set /proj --readers alice,bob" shuts her out, and its help says that she "is taken out of the writers
 # too, here and in the rules inside". She is not: when she is later let in again only to read, she can replace Bob's files.
-# Cause: client/rules.go:102 calls dropLostReaders only for a directory that already had readers of its own, and not for one that gets them now.
 # CONTROL=1: /proj has had readers of its own from the start.
 . "$(dirname "$0")/lib.bash"
 up

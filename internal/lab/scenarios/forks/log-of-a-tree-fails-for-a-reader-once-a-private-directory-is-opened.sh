@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # /docs was private, was emptied and lost its rule. Carol, who was never its reader, now works in /docs/new like everybody. Her
 # "log -r /docs/new" fails with "not a reader of this directory", and shows none of her own changes. Plain "log" names the stretch and goes on.
-# Cause: internal/task/history/watch.go:192 (eras) gives up if the path cannot be located under an earlier policy, where log.go:89 goes on.
 # CONTROL=1: /docs was never private.
 . "$(dirname "$0")/lib.bash"
 up

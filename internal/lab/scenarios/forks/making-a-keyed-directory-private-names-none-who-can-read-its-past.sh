@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # docs/people.md: "Whoever has had its keys can still read what it held until now. The command names them, so that you can replace any
 # secret". /out has "--readers everyone" and a file. "rule set /out --readers alice,bob" prints nothing, though Carol can still read that file.
-# Cause: client/private.go:108 (finishHiding) reports only on the zones around the directory, and there are none to report if it always had its own keys.
 # CONTROL=1: /out has no keys of its own, and Carol is named.
 . "$(dirname "$0")/lib.bash"
 up

@@ -2,10 +2,7 @@
 # /proj/build has "--readers everyone", as docs/tokens.md advises. "rule set /proj --readers alice,bob" then prints that later
 # devices "can read nothing of what /proj held before it was private". Eve is enrolled later, and is never a reader of /proj. Yet "cat --at"
 # gives her the old files of /proj/build, and "log -r /" gives her the names that are saved there afterwards.
-# Cause: making a directory private sees only to the zones around it, and neither narrows, refuses nor names an open one inside
-# (client/private.go:199, hide). Eve is granted that zone's keys (client/keys.go:44, mayRead, ignores the directories above), and under an old
-# policy locate lets her through the hidden zone to it (client/keys.go:318).
-# A refusal passes, and so does a warning that names /proj/build. CONTROL=1: /proj/build has no keys of its own.
+# CONTROL=1: /proj/build has no keys of its own.
 . "$(dirname "$0")/lib.bash"
 up
 as alice mkdir -p /proj/build || exit 2

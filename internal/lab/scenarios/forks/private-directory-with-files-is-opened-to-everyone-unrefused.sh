@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
 # "A directory must be empty ... to cease to be private or to get everyone as its own readers." /keys is private and holds a file. The line
 # of docs/tokens.md, "rule set /keys --readers everyone --writers bob", is not refused and prints nothing. Everybody then reads the file.
-# Cause: client/rules.go:154 (putRule) edits the readers in place whenever the rule has some, and apply checks only new or removed rules.
-# The manual may be what is wrong. CONTROL=1: the readers are taken away by "rule remove", which is refused.
+# CONTROL=1: the readers are taken away by "rule remove", which is refused.
 . "$(dirname "$0")/lib.bash"
 up
 as alice mkdir /keys && as alice rule set /keys --readers alice,bob && echo SECRET | as bob put - /keys/k || exit 2

@@ -2,8 +2,6 @@
 # /keys has files and a rule for its writers. After a backup, the administrator Dave makes it private, and Bob works there. The servers are
 # restored, and Alice, whose device has not heard of that, resumes. Bob's "recover" must refuse, since his device knows of a private directory
 # that is now open. It succeeds, and an outsider reads the next key that he saves there.
-# Cause: client/recover.go:88 (checkNothingIsOpen) looks only at rules that were made after the histories split, and
-# internal/core/verify/rights.go:128 passes over a rule with no readers. A directory with files now gets its readers in the rule that it has.
 # CONTROL=1: /keys has no rule until after the backup, and "recover" refuses.
 . "$(dirname "$0")/lib.bash"
 up --users alice,bob,carol,dave

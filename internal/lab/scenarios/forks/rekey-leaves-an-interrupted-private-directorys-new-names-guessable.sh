@@ -3,8 +3,7 @@
 # rekey". "rule set /keys --readers" is interrupted, and "rekey" finishes it with no warning. /keys then keeps the root's key of tags for good, so
 # every user, even one who is enrolled later and never had a key of /keys, can test guesses of its new names. The plain "log -r /" does that
 # for her: it spells a name in /keys if she has made a file of that name elsewhere.
-# Cause: client/replacekeys.go:11 (ReplaceKeys) calls finishBreaks, and not hideNewNames as client/private.go:111 does.
-# A warning from "rekey" that tags have stayed passes too. CONTROL=1: the interrupted command is repeated instead.
+# CONTROL=1: the interrupted command is repeated instead.
 . "$(dirname "$0")/lib.bash"
 up
 as alice mkdir /keys && echo old | as bob put - /keys/old || exit 2

@@ -2,8 +2,6 @@
 # spec/recovery.md: "you moved the file from elsewhere into a directory that then got such readers: left". After a backup, Bob saves
 # /draft/k, renames /draft to /ready, and moves /ready/k into /keys, which Alice then makes private. After a restore, a plain "resume" gives /keys
 # its rule again. "recover --save-again" then puts the file at /ready/k and leaves it there, for everybody and for every newcomer.
-# Cause: internal/task/resave/private.go:25 (lastNames.of) follows only the first rename that applies, and takes a directory's last name
-# for that of all inside, so it misses a later move of the file itself. All moves are the device's own, and no flag is needed.
 # CONTROL=1: Bob moves the file straight from /draft.
 . "$(dirname "$0")/lib.bash"
 up

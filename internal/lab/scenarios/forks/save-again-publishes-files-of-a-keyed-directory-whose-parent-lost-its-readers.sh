@@ -2,8 +2,7 @@
 # /proj/build has "--readers everyone", as docs/tokens.md advises. After a backup /proj is made private, and only then does Bob save
 # /proj/build/k, which Carol cannot open. After a restore and "resume --accept-lost-rules", /proj has lost its readers, and "recover --save-again"
 # must leave that save. It repeats it, with exit code 0, and Carol reads the file.
-# Cause: internal/task/resave/attempt.go:56 (checkPrivate) compares only the depth of the innermost zone, and misses the loss of one further out.
-# client/carryover.go:254 also takes the writers from /proj alone, and not from the rules inside. CONTROL=1: /proj/build has a rule for writers only.
+# CONTROL=1: /proj/build has a rule for writers only.
 . "$(dirname "$0")/lib.bash"
 up
 readers="--readers everyone"; [ -z "$CONTROL" ] || readers=

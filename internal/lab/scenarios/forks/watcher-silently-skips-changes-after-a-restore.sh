@@ -2,8 +2,7 @@
 # A watcher "reports every change ... and goes on from a bookmark on any client". A program keeps its bookmark between runs. The servers are
 # restored from a backup, and all follow the steps of docs/alarms.md. The program then goes on from its bookmark with no error, and never hears
 # of a file that was saved after the resume, because that got an epoch whose number the lost history had used too.
-# Cause: internal/task/history/watch.go:286 (Bookmark, GoOnFrom): a bookmark is only a size, with no hash or generation, and is not checked.
-# An error from WatchFrom or Next passes too. It needs "go", for a program that uses package client. CONTROL=1: the backup has all that was saved.
+# It needs "go", for a program that uses package client. CONTROL=1: the backup has all that was saved.
 . "$(dirname "$0")/lib.bash"
 cat >$T/main.go <<'END'
 package main

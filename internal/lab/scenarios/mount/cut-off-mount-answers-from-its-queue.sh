@@ -1,8 +1,6 @@
 #!/bin/bash
 # A --writeback mount that is cut off goes on answering for a directory in which it has deferred a change, long after its lease
 # has ended. So stat and a listing that begin after another machine's save miss that save, where they should wait for the servers.
-# Cause: the overlay answers whether or not a lease still stands (internal/access/writeback/overlay.go:174 and 212). It has the
-# directory of each deferred change, and all that is in a deferred mkdir.
 # The control does not cut the mount off.
 . "$(dirname "$0")/lib.bash"
 py <<'PY'

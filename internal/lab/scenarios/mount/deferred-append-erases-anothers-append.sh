@@ -1,10 +1,6 @@
 #!/bin/bash
 # An append that another machine has saved and synced is erased, and no call on either machine fails.
 # Programs on Alice's --writeback mount append lines to logs. The mount is paused for some seconds, in which Bob appends to those logs.
-# Cause: the mount gets a new lease while changes from the lost one are still queued, and defers under it at once
-# (internal/access/writeback/offer.go:23). The new append is checked against the overlay, which lacks Bob's line
-# (internal/access/vfs/writeback.go:108). The old appends are put behind Bob's line (internal/access/writeback/record.go:159),
-# and then the new one replaces the whole file, with no condition on its version.
 # The control does not pause the mount.
 # Runs only by name: its sixteen rounds take minutes.
 . "$(dirname "$0")/lib.bash"

@@ -1,8 +1,6 @@
 #!/bin/bash
 # One writev on a descriptor that was opened with O_APPEND is torn by another machine's append, though its mount has lost no lock.
 # Alice's --writeback mount is cut off for 3 s with appends deferred. A daemon on Bob's machine appends records of 1,000 buffers with O_SYNC.
-# Cause: an append from a lost lease is made again without a look at the lock on the file's end, or at the mark of a
-# split call (internal/access/writeback/record.go:186), which other saves obey (internal/access/vfs/save.go:232).
 # The control does not cut the mount off. In it, Alice appends while the daemon runs.
 . "$(dirname "$0")/lib.bash"
 py <<'PY'

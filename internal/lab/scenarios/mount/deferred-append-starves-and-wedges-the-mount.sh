@@ -1,8 +1,6 @@
 #!/bin/bash
 # An append that keeps losing the race never gets a turn, and no fsync or undeferred change on that mount returns meanwhile.
 # Alice's --writeback mount is 30 ms from the servers. It is cut off for 3 s with one append deferred, and a daemon on Bob's machine appends to that log.
-# Cause: the queue repeats a lost race at once and for ever (internal/access/writeback/queue.go:365), and never takes the
-# file's turn as other saves do (internal/access/vfs/turn.go).
 # The control does not cut the mount off. In it, Alice also appends while the daemon runs, and gets her turn.
 . "$(dirname "$0")/lib.bash"
 py <<'PY'

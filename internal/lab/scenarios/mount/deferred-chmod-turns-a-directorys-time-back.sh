@@ -1,8 +1,6 @@
 #!/bin/bash
 # A directory's mtime returns to what it was before another machine saved a file in it, so make and the like take it for unchanged.
 # Alice's --writeback mount is cut off for 3 s with a chmod of that directory deferred. Nobody sets a time, and no call fails.
-# Cause: a change of attributes from a lost lease is made again with all of the entry's attributes, and not just those that
-# the call had set (internal/access/writeback/record.go:130). A directory's times are no part of its condition (record.go:79).
 # The control does not cut the mount off.
 . "$(dirname "$0")/lib.bash"
 py <<'PY'

@@ -1,9 +1,6 @@
 #!/bin/bash
 # Two machines both win one mkdir, and the second's stat misses the first's, though both are connected and there is no fault.
 # Bob's --writeback mount is 60 ms from the servers. He copies 40 small files into a directory whose quota they pass, and then takes a lock by mkdir.
-# Cause: each refused change is found by halving the batch, from the whole queue again (internal/access/writeback/queue.go:364), so the queue
-# takes many seconds. A recalled lease is never renewed (internal/device/hold.go:346), so after two seconds the nodes take him
-# for silent (internal/server/frontend/deferred.go:87).
 # The control has a quota that the files fit into.
 . "$(dirname "$0")/lib.bash"
 py <<'PY'

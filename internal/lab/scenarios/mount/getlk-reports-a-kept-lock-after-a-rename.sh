@@ -1,8 +1,6 @@
 #!/bin/bash
 # F_GETLK reports a write lock on the whole file, for a byte that no program has ever locked.
 # A program on Alice's mount keeps locking byte 0. Bob has the file open, and Alice has renamed it since he opened it.
-# Cause: to end a kept lock, F_GETLK takes a mark by the path that the file had. That fails, and the failure is
-# ignored (internal/task/locks/lock.go:206). GetLk does not follow the rename as SetLk does (internal/access/vfs/lock.go:209).
 # The control does not rename the file.
 . "$(dirname "$0")/lib.bash"
 py <<'PY'

@@ -1,8 +1,6 @@
 #!/bin/bash
 # A program that follows a log is shown an append that is not saved, and that later moves. So it gets that record twice, and never gets Bob's.
 # Alice's --writeback mount is cut off for 3 s, in which Bob appends to the log. No call fails.
-# Cause: a read first saves the appends that it reaches (internal/access/vfs/file.go:185), but that save is only deferred
-# (internal/access/vfs/save.go:318), and after a lost lease they go to another offset (internal/access/writeback/record.go:159).
 # The control does not cut the mount off.
 . "$(dirname "$0")/lib.bash"
 py <<'PY'

@@ -1,8 +1,6 @@
 #!/bin/bash
 # Close and fsync confirm a truncation that is never made, though no other machine has touched the file.
 # Alice's --writeback mount is cut off for 3 s, in which Bob saves another file in the directory. She has rewritten a file, and then empties it.
-# Cause: a write from a lost lease is encrypted anew, so it is saved with another hash (internal/access/writeback/record.go:137).
-# The truncation takes that hash for another machine's save, and gives way to it (internal/access/vfs/merge.go:63).
 # The control does not cut the mount off.
 . "$(dirname "$0")/lib.bash"
 py <<'PY'

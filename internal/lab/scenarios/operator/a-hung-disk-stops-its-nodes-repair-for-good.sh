@@ -2,8 +2,6 @@
 # One of a node's two further disks hangs while a purge reaches it. The disk is taken out of use, and the
 # node passes /readyz. But it makes no round of repair while that disk hangs, so any other node that is restarted never passes
 # /readyz. With SWEEP=1, an ordinary round of garbage collection takes the purge's place.
-# Cause: internal/server/blocks/disks/free.go:72 (inTurn) runs Erase, Compact and Wipe with no limit, unlike Set.on, and does not give up
-# when the disk is lost. Their callers hold the locks "walking" and "freeing" (blocks/purge.go:38, sweep.go:37), which repair.go:94 needs.
 # Needs a loop device and fsfreeze. CONTROL=1 has the same hang, but the purge or the sweep comes once the disk is out.
 . "$(dirname "$0")/lib.bash"
 found 0 1 2

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # A further disk hangs, and is taken out of use. The operator follows the runbook ForkguardDiskOut: he mounts
 # a new disk there and labels it. The node never uses it, and goes on saying that the disk hangs.
-# Cause: internal/server/blocks/disks/watch.go:108 closes the lost disk's packs before it looks at the folder again, and that waits
-# for the very write that hangs (pack/store.go:382 takes the lane's lock, which pack/write.go:131 holds).
 # Needs a loop device and fsfreeze. CONTROL=1 unmounts the disk without the hang.
 . "$(dirname "$0")/lib.bash"
 found 0 1 2

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # A backup of a working cluster fails, and writes no ledger, if an old version expires while it runs and any one node is down,
 # or has a further disk out (DISK=1). Versions expire in each daily round, and a large backup takes hours. Here it is paused instead.
-# Cause: internal/server/backup/copier.go:111 does without an old version's block only if every node denies having it. Any other error ends
-# the backup after a minute, and backup.go:92 makes no new attempt with a later ledger, which would not name that block.
 # CONTROL=1 keeps all nodes up.
 . "$(dirname "$0")/lib.bash"
 found 0 1 2

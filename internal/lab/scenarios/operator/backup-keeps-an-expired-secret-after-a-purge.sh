@@ -2,8 +2,6 @@
 # A leaked file has a version that has expired, and one that has not. `purge` exits with 0, and no node has
 # either. The next complete backup erases only the second from its folder. The expired one stays there whole, through any number of
 # backups, and a restore puts it back on every node.
-# Cause: internal/server/backup/backup.go:180 only rewrites packs of which a quarter is garbage, or that have a purged block.
-# It does not call Wipe, as a node's sweep does, and Drop alone lasts only until the store is closed (blocks/pack/compact.go:77).
 # CONTROL=1 leaves the retention long, so that the purge can name both versions.
 . "$(dirname "$0")/lib.bash"
 # record FILE SIZE PACK...: writes 64 bytes from the middle of the block of a file with that size.

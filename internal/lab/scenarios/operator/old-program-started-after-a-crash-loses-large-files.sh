@@ -2,10 +2,7 @@
 # "An old program refuses what a newer one has written to, and changes nothing." An upgraded cluster loses power,
 # and the program of 2f4f95cf is started on it once, as by a unit that still names /usr/local/bin/forkguard (docs/upgrading.md, step 3).
 # It does refuse. But when the new program is started again, the large files that were saved last are lost on all nodes, and reading them reports tampering.
-# Cause: segmented blocks are named in a new way (internal/core/format, BlockHash), in packs that keep the name and version of the old format
-# (internal/server/blocks/pack/store.go:105). The old node opens its blocks before its ledger, scans each unsealed pack, takes those records for
-# damage, and writes a table without them. The new one believes that table (store.go:191), and its next compaction deletes the bytes.
-# It builds the old program from the project's history, unless OLD names one. CONTROL=1 does not start the old program.
+# CONTROL=1 does not start the old program.
 . "$(dirname "$0")/old.bash"
 . "$(dirname "$0")/lib.bash"
 new=$FG

@@ -2,9 +2,7 @@
 # `purge --yes --keep-present` of a large file that a program keeps editing in place, as SQLite does, never
 # returns. It says nothing, heeds no --timeout, and uploads the file's edited blocks again and again, as garbage on every node.
 # It never comes to the check of the nodes' sweeps.
-# Cause: client/slices.go:78 (dropReplacedSegments) stores the file anew and retries on each conflict, with no bound. Any save
-# during the upload is a conflict. A sound fix may give up with the warning that client/purge.go:91 has.
-# While the bug lasts, this takes up to 5 GB of disk. CONTROL=1 stops the program before the purge.
+# CONTROL=1 stops the program before the purge.
 . "$(dirname "$0")/lib.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2
 enrol bob; mount_as bob

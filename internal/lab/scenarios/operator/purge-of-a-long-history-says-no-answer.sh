@@ -3,8 +3,6 @@
 # in all, though the servers answer each question within milliseconds, and `log` with the same timeout works. Nothing is listed or erased.
 # That log has a step for each version, as for each synced write of a database. It also reads all kept epochs in which the path was empty.
 # With the default of 30 s, it showed with 100,000 saves in 6,300 epochs. The script makes fewer, and takes a third of the time that `log` needs.
-# Cause: internal/task/purge/path.go:20 makes its history.Log with no Progress, so nothing feeds the command's watchdog
-# (internal/cli/history.go:67 does for `log`), and Device.Trace and Device.Records note no progress themselves.
 # CONTROL=1 purges a file with one version, in a history that is as long.
 # Runs only by name: it makes a long history, which takes several cores for minutes.
 . "$(dirname "$0")/lib.bash"

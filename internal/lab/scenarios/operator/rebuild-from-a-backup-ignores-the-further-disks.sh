@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # `node rebuild --backup` refuses a node that has room for all blocks on its further disks, and so
 # cannot bring back a cluster whose data/ is on a small disk, as docs/operating.md lays it out. `node restore` takes the same node.
-# Cause: internal/ops/serve/rebuild.go:35 never sets the job's Disks, as backup.go:79 does for a restore. So
-# internal/server/backup/restore.go:89 counts only the room in data/, and would write every block there.
 # CONTROL=1 gives data/ a large disk.
 . "$(dirname "$0")/lib.bash"
 found 0 1 2

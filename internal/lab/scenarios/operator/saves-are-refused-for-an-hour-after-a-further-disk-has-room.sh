@@ -2,8 +2,6 @@
 # Nodes with a further disk fill up, so blocks go to data/ until that is down to its reserve. The operator removes
 # files, as the runbook ForkguardDiskFull says, and the further disks are nearly empty again. But the blocks stay in data/, the ledger
 # soon takes it under its reserve, and every save is refused for lack of space. That lasts for up to an hour, or until a restart.
-# Cause: internal/server/blocks/roster.go:107 lets the move from data/ rest for an hour (timing.review) after a pass that moved nothing.
-# Only a disk's loss or return wakes it: neither a sweep that frees room, nor a full data folder (space.go:28).
 # CONTROL=1 gives each node one disk of the same size in all.
 . "$(dirname "$0")/lib.bash"
 found 0 1 2

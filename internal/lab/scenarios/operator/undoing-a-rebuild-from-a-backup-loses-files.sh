@@ -2,10 +2,7 @@
 # A rebuild from a backup "can be undone by putting the old data/ back on every node". On nodes with further
 # disks it takes those disks as they are, and garbage collection then frees the blocks of all that was saved after the backup.
 # After the undoing, those confirmed files are listed, but reading them reports tampering.
-# Cause: internal/ops/serve/rebuild.go:35 never sets the job's Disks, so the guard for just this, roomOnDisks in
-# internal/server/backup/restore.go:117, passes. Nor does anything look at the other nodes' disks (rebuild/survey.go:184).
-# A sound fix may refuse the rebuild: the script then moves the disks' blocks aside, as a restore demands, and back later.
-# The short retention only brings the rounds forward, which are otherwise daily. CONTROL=1 uses nodes with no further disks.
+# CONTROL=1 uses nodes with no further disks.
 . "$(dirname "$0")/lib.bash"
 nodes="0 1 2"
 found $nodes

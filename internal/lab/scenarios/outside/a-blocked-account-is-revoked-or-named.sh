@@ -1,8 +1,6 @@
 #!/bin/bash
 # `user sync` revokes whoever the file calls inactive (docs/signon.md). The export of users from the Microsoft 365 admin centre, which lists
 # Entra ID's accounts, says that under "Block credential". The file is accepted, the leaver stays, nothing is printed, and the exit code is 0.
-# Cause: internal/access/roster/read.go:153 finds no column of status, and nothing says so (internal/cli/roster.go:80). Any heading that
-# lines 54 and 55 lack does the same, such as "Account Status" or "archived". A refusal, or a line about the missing status, would do.
 . "$(dirname "$0")/lib.bash"
 cluster
 must as alice group add signon bob carol

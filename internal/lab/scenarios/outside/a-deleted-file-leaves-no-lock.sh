@@ -1,7 +1,6 @@
 #!/bin/bash
 # RFC 4918 9.6 ends a lock with the DELETE of its file, so a client sends no UNLOCK afterwards. Here the lock stays on the empty name, and nobody can make
 # that file again until it times out. A lock that asked for no Timeout lasts until the gateway stops.
-# Cause: x/net/webdav tells its table of locks nothing of a removal, and neither does internal/access/gateway/gateway.go:166.
 . "$(dirname "$0")/lib.bash"
 cluster
 gateway

@@ -2,8 +2,6 @@
 # A sync does on one side what was changed on the other (docs/sync.md). FAT, exFAT, NTFS and most shares keep no modes, and show for all files what the
 # mount's options say. If such a disk is mounted with another umask, the next sync saves every file anew with that mode, for everybody, though nobody has
 # changed one. A key of mode 600 becomes 755, and its writer becomes bob. This needs the package ntfs-3g; exfat-fuse does the same.
-# Cause: internal/access/synced/plan/plan.go:142 takes any change of the local mode for a chmod. Only Windows is exempt (transfer/disk_windows.go:18),
-# though the fetch had seen that the disk did not take the file's mode (synced/fetch.go:137).
 . "$(dirname "$0")/lib.bash"
 need ntfs-3g mkntfs
 cluster

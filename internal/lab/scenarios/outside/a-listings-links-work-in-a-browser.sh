@@ -1,8 +1,7 @@
 #!/bin/bash
 # A directory gives a page of links (docs/gateway.md), and only what a browser marks as another site's is refused (spec/http.md). A browser shows that page,
 # but each link on it gives 403, "refused a GET request from a web page".
-# Cause: internal/access/localhttp/localhttp.go:160 sends the policy "sandbox" with the gateway's own listing too. That gives the page an origin that equals
-# no other, so a click has "Sec-Fetch-Site: cross-site", which line 175 refuses. It runs in a network namespace of its own.
+# It runs in a network namespace of its own.
 [ -n "${IN_NAMESPACE:-}" ] || { IN_NAMESPACE=1 exec unshare --net bash "$0" "$@"; }
 . "$(dirname "$0")/lib.bash"
 need chromium python3 ip

@@ -2,7 +2,6 @@
 # A lock holds among the clients of one gateway (docs/gateway.md). A client with no token for a locked file overwrites it in two ways:
 # through the symlink "latest" that the same page recommends, and by sending, in a tagged list, the token of its own lock on the directory.
 # RFC 4918 7 locks the file and not one of its URLs, and 7.5 wants that file's own token.
-# Cause: internal/access/gateway/gateway.go:163 leaves locks to x/net/webdav, which keys them by the URL's path, and checks a list's tag in place of the target.
 . "$(dirname "$0")/lib.bash"
 cluster
 gateway

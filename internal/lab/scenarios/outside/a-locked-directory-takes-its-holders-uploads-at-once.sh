@@ -1,7 +1,6 @@
 #!/bin/bash
 # The holder of a lock on a directory may write below it, with the token (RFC 4918 7.4). While one of its uploads is under way, any other gets 412,
 # which tells the client that its lock is lost.
-# Cause: x/net/webdav's Confirm marks a lock as in use until the request ends, and internal/access/gateway/locks.go:12 shortens only Create.
 . "$(dirname "$0")/lib.bash"
 cluster
 gateway

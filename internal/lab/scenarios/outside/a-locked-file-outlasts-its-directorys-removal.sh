@@ -1,7 +1,6 @@
 #!/bin/bash
 # A lock holds among the clients of one gateway (docs/gateway.md), and RFC 4918 7.5 and 9.6.1 want the token of every locked member before a directory
 # is deleted, moved or replaced. A client with no token does all three, and the locked file goes.
-# Cause: x/net/webdav tests only the directory's own name, by a lock of depth 0, and internal/access/gateway/locks.go:17 passes that on as it is.
 . "$(dirname "$0")/lib.bash"
 cluster
 gateway

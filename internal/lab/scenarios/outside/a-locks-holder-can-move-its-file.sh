@@ -1,7 +1,6 @@
 #!/bin/bash
 # With --write, WebDAV's clients can lock, save and move files (docs/gateway.md). Office on Windows saves by locking a new file and moving that over
 # the old one, with the token. RFC 4918 7.5 asks a token only for what is locked. The gateway answers 412, so the save fails.
-# Cause: internal/access/gateway/locks.go:12 keeps x/net/webdav's Confirm, which wants a lock on both ends of a MOVE (golang/go issue 43556).
 . "$(dirname "$0")/lib.bash"
 cluster
 gateway

@@ -1,8 +1,6 @@
 #!/bin/bash
 # A refusal by the sign-on service means that the caller is to blame, and `token trade` exits with 1 for it (docs/pipelines.md).
 # While the issuer's keys give 503, a sound identity token is refused as "not valid". The same token is traded a moment later.
-# Cause: go-oidc fetches the keys inside Verify, and internal/access/signon/claims.go:171 makes a refusal of every error from that.
-# The keys are dropped every 15 minutes (claims.go:126), so this meets a service that has long been working too.
 . "$(dirname "$0")/lib.bash"
 cluster
 must as alice mkdir -p /build/out

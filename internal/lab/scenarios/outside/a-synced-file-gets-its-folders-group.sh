@@ -2,7 +2,6 @@
 # A synced folder is an ordinary folder (docs/sync.md). On Linux a new file takes the group of a set-gid folder, and its default ACL, and `get -r` obeys that.
 # A file that `sync` fetches into a subfolder takes those of the top instead. So a file of mode 640, in a subfolder for the group 54322, belongs to the wider
 # group 54321: its members read it, and the subfolder's own cannot.
-# Cause: internal/access/synced/fetch.go:34 makes every file in the corner, and a rename keeps the group and the ACL that it got there.
 . "$(dirname "$0")/lib.bash"
 need setpriv
 cluster

@@ -1,8 +1,6 @@
 #!/bin/bash
 # `user sync` revokes whoever is inactive or not in the file (docs/signon.md), and nobody else. Entra ID's export of users has both
 # userPrincipalName and mail, and mail is empty for an account with no mailbox. Bob is in it, enabled, and is revoked with exit code 0.
-# Cause: internal/access/roster/read.go:51 and :164 take one column for all rows, and prefer mail. Line 186 passes over a row whose
-# cell there is empty, and plan.go:58 then counts the person as gone. A mail that differs from the name of the sign-on does the same.
 . "$(dirname "$0")/lib.bash"
 cluster
 must as alice group add signon bob carol

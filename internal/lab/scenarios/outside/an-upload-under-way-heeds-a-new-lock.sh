@@ -1,7 +1,6 @@
 #!/bin/bash
 # A lock holds among the clients of one gateway (docs/gateway.md; RFC 4918 7). One client's PUT is under way when another locks the file and saves it.
 # The first then replaces the file, with no token, while the lock is still held. Both are told of success, and the holder's work is gone.
-# Cause: internal/access/gateway/locks.go:23 ends at once the lock that x/net/webdav takes for a request, and gateway.go:166 saves without looking again.
 . "$(dirname "$0")/lib.bash"
 cluster
 gateway

@@ -1,8 +1,6 @@
 #!/bin/bash
 # `user sync` revokes whoever the file calls inactive (docs/signon.md). Okta's Password Health report, its usual list of all accounts, has the
 # display name under "User" and the address under "Login". No row is matched: the suspended carol stays, the active bob is revoked, and it exits with 0.
-# Cause: internal/access/roster/read.go:51 ranks "user" above "login", and line 164 takes the first without a look at its cells.
-# With more people who sign on, the limit on removals stops it, but then advises --max-removals.
 . "$(dirname "$0")/lib.bash"
 cluster
 must as alice group add signon bob

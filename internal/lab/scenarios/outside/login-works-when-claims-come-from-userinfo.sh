@@ -2,7 +2,6 @@
 # People enrol through the company's OpenID Connect provider (docs/signon.md). In the code flow, OpenID Connect Core 5.4 has the claims of the
 # scopes email and profile come from the UserInfo endpoint. Okta's own authorization server leaves email_verified and groups out of the ID token
 # for that reason. Nobody can log in there, and the refusal says what is untrue: that the provider has not verified the address.
-# Cause: internal/access/signon/people.go:104 and :135 look only at the ID token. UserInfo is never asked, and login.go:164 requests no claims.
 . "$(dirname "$0")/lib.bash"
 cluster --users alice
 all='{"email": "bob@example.com", "email_verified": true}' thin='{"email": "bob@example.com"}'

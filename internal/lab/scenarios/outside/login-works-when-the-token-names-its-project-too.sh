@@ -2,8 +2,6 @@
 # People enrol through the company's OpenID Connect provider (docs/signon.md). OpenID Connect Core 2 lets an ID token have further audiences,
 # with azp naming the client that it was issued to, and Zitadel always adds its project. Nobody can log in there, and no setting trusts an audience.
 # The reason that is given, that another audience could have sent the token, is untrue of people: the service fetched it itself, with its own secret.
-# Cause: internal/access/signon/claims.go:173 holds people to the rule that docs/pipelines.md gives only for jobs, and azp is never read.
-# A refusal that names a setting or tells an administrator what to do counts as sound.
 . "$(dirname "$0")/lib.bash"
 cluster --users alice
 audience='["forkguard", "project-7"]'

@@ -1,8 +1,6 @@
 #!/bin/bash
 # 412 is for writers who give a condition (docs/gateway.md), and RFC 4918 9.9.4 has it for a MOVE only with "Overwrite: F". Clients that upload to a name
 # of their own and then move that to one new name, with "Overwrite: T", get 412 if another has been first by a moment. Their files stay where they were.
-# Cause: x/net/webdav asks for a removal only if the destination is there when it looks, and internal/access/gateway/files.go:106 then never replaces one.
-# A COPY does the same (files.go:140).
 . "$(dirname "$0")/lib.bash"
 cluster
 gateway

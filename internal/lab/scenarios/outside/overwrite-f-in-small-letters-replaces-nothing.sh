@@ -1,7 +1,6 @@
 #!/bin/bash
 # "Overwrite: F" keeps a COPY from replacing its destination (RFC 4918 10.6), and that grammar's letters have no case (RFC 2616 2.1).
 # With "f", or a value that is not understood such as "false", the gateway replaces the destination, even a whole directory.
-# Cause: x/net/webdav takes all but "F" for yes, and internal/access/gateway/gateway.go:155 mends only the header's absence from a MOVE.
 . "$(dirname "$0")/lib.bash"
 cluster
 gateway

@@ -1,8 +1,6 @@
 #!/bin/bash
 # A program may keep writing to a file that a sync has replaced, and those writes come back as a conflict (docs/sync.md). On an overlay, which is a container's
 # root, they are lost if the program has mapped the file and closed its descriptor. On the disk below that overlay they come back.
-# Cause: internal/sys/fileid/stat_linux.go:24 counts on a lease to see mappings. On an overlay the lease is on the overlay's inode, and a mapping holds only
-# the inode below. So internal/access/synced/aside.go:146 finds no writer, and line 161 deletes the file.
 . "$(dirname "$0")/lib.bash"
 need gcc
 cat >writer.c <<'C'

@@ -2,7 +2,6 @@
 # Whatever was deleted on one side is deleted on the other (docs/sync.md). In a container, whose root is an overlay, a directory that came with the image
 # cannot be renamed: without redirect_dir, which is the kernel's default and Docker's setting, that gives EXDEV. rmdir works. So once a colleague has removed
 # such a directory, every sync exits with 1 and "invalid cross-device link".
-# Cause: internal/access/synced/fetch.go:232 removes even an empty directory by moving it into the corner.
 . "$(dirname "$0")/lib.bash"
 cluster
 must as alice mkdir -p /team/old

@@ -2,8 +2,6 @@
 # Each operation, a refusal too, reflects every update that was saved before it began.
 # While two devices are idle, an empty directory gets readers of its own, and then a file and a directory.
 # The first call of one device is TryLock on that file, and of the other Own of that directory. Both give ErrNotExist.
-# Cause: Own (client/lease.go:102) and Tags (client/lock.go:118) make a path's tags by the policy at hand, a take has no version of the keys,
-# and its refusal is not tried again under the policy that came with it, as a read's is (client/read.go:110).
 # CONTROL=1 gives the directory no readers.
 . "$(dirname "$0")/lib.bash"
 build; up

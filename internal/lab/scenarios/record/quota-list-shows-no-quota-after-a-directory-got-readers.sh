@@ -1,7 +1,6 @@
 #!/bin/bash
 # A read reflects every update that was saved before it began.
 # While bob is idle, an empty directory gets readers of its own, and a directory inside it gets a quota. His "quota list DIR" shows no quota, and exits with 0.
-# Cause: At (internal/task/quota/read.go:46) makes the directory's tags by the policy at hand, and keeps them when its read brings a newer one.
 # CONTROL=1 gives the directory no readers.
 . "$(dirname "$0")/lib.bash"
 up

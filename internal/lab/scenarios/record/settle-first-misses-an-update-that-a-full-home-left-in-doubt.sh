@@ -2,8 +2,6 @@
 # A read under SettleFirst waits until a doubtful update has applied or never will, and shows which.
 # A home's disk has no room for a second update while a first is in flight, so the first ends with ErrMayApply. Once there is room,
 # a read under SettleFirst says that its file does not exist. The update is applied afterwards, so a caller who repeats it makes it twice.
-# Cause: failAll (internal/device/core.go:162) marks such an update as finished though it stays in flight, and settleAbandoned
-# (internal/device/read.go:272) waits only for those that are not finished. A failed sync and a round of refusals take the same way.
 # CONTROL=1 leaves the disk empty, and the first update ends with ErrMayApply by a timeout.
 . "$(dirname "$0")/lib.bash"
 build; up

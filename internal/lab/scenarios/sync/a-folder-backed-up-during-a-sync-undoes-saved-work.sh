@@ -2,8 +2,6 @@
 # A restored folder catches up once it holds every file that its record names.
 # A backup copies Bob's files, and reaches the record while a sync is saving his next edit. The folder is lost, and restored
 # whole from that backup, with no sync running. The next sync saves the old bytes over the edit, for everybody.
-# Cause: internal/access/synced/origin.go:116-133 holds the copy's files against what is agreed, but not against what was Sent. Settle
-# (plan/tree.go:140) then makes that the agreement, so the older file is an edit, and the missing one a deletion.
 # CONTROL=1: the backup reads the record before the sync. VARIANT=new: he makes a new file, which is then deleted.
 . "$(dirname "$0")/lib.bash"; up
 F=$T/folder; R=.forkguard-sync/record

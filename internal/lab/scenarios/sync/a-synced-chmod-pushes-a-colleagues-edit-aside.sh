@@ -2,8 +2,6 @@
 # An edit on one side and a new mode on the other both apply.
 # Alice runs chmod +x in her synced folder, and Bob edits that file in his. After their syncs, the old bytes keep the name on all
 # sides, and Bob's edit is moved out of it as a conflict. If he deletes the file instead, it comes back.
-# Cause: a new mode is uploaded as a new copy, under a new random key (internal/access/synced/plan/plan.go:143, send.go:86-97). That
-# changes the saved Sum (list.go:42), which every other folder takes for an edit (plan/tree.go:120, plan/plan.go:136).
 # CONTROL=1: Alice sets the mode with "put -r", which sends only the attributes.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/hers && echo old >$T/hers/run.sh && as alice sync $T/hers /team && as bob sync $T/his /team || exit 2

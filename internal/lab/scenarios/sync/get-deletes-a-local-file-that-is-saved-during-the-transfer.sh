@@ -2,8 +2,6 @@
 # A file that somebody saves during a transfer is not deleted; the command names it and exits with 1.
 # "get -r --delete" has begun to fill a folder when Bob saves a new file in one of its subfolders. The get deletes it without a word, and
 # exits with 0. A local file has no history, so it is gone for good. There is no fault.
-# Cause: what is to be deleted is chosen when the walk reaches a folder (internal/access/transfer/get.go:208, get_delete.go:48), and only a
-# save after that is noticed (get_basis.go:46). The walk waits for the fetches before it (get.go:249), so that can be near the end.
 # CONTROL=1: he saves it in the top folder, which the walk has passed.
 . "$(dirname "$0")/lib.bash"; up
 mkdir -p $T/tree/src $T/folder/src && echo code >$T/tree/src/main.c || exit 2

@@ -2,8 +2,6 @@
 # What is excluded is left alone, and another disk below the folder is named and skipped while the rest is synced.
 # A FUSE mount below Bob's folder, which he excludes, loses its process. No sync saves or fetches anything from then on, and the error names
 # only the folder itself. While that process is merely stopped, the sync hangs. "put -r" with the same exclusion works in both cases.
-# Cause: internal/access/synced/scan.go:91 calls Readdir, which stats each entry before exclusions and mount points are looked at, and
-# fails the whole directory for one. At the top, scan.go:108 then ends the run.
 # CONTROL=1: the mount stays alive.
 . "$(dirname "$0")/disk.bash"; up
 F=$T/folder; mkdir -p $F/mnt && echo one >$F/plan && as bob sync --exclude /mnt $F /team || exit 2

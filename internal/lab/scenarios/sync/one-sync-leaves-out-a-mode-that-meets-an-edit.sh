@@ -2,7 +2,6 @@
 # After a sync, an edit on one side and a new mode on the other both apply.
 # Bob runs chmod +x while Alice edits the saved file. His sync exits with 0, and "complete": true, but has not sent the mode.
 # Only a second sync does.
-# Cause: internal/access/synced/plan/plan.go:40-42 leaves the mode to a later plan, and round.go:128 does not ask for one.
 # CONTROL=1: Alice does not edit.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/folder && echo old >$T/folder/run.sh && as bob sync $T/folder /team || exit 2

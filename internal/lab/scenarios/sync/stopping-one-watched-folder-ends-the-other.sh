@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # --watch goes on until it is stopped, and ends only at an alarm or the device's revocation.
 # Bob syncs two folders with --watch. He stops the first, and the second exits with 1 and syncs no more. No document says so.
-# Cause: the second runs in the first one's process, and internal/cli/home.go:362-370 sends it on only if a mount has moved it before.
 # CONTROL=1: he stops the second, and the first goes on.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/a $T/b

@@ -2,8 +2,6 @@
 # What was deleted on one side is so on the other, wherever a sync is stopped.
 # Alice deletes a tree. Bob's machine, whose folder is on Btrfs, loses power while his sync removes it there. His next sync takes some of
 # its files for edits, and saves them again for everybody, under their old names or as conflicts. Bob has changed nothing.
-# Cause: a directory that is emptied and then moved into the corner is never synced, since internal/access/synced/record.go:317 looks for it
-# under its old name and passes over what is missing. It comes back from the log with its entries, and aside.go:154 calls that an edit.
 # It needs mkfs.btrfs, and a kernel that can halt Btrfs (6.19). CONTROL=1: the sync is only killed.
 . "$(dirname "$0")/disk.bash"; up; new_disk 400M btrfs
 mv $C/users/bob $D/home && ln -s $D/home $C/users/bob || exit 2

@@ -2,8 +2,6 @@
 # Renaming a file syncs even under a full quota.
 # Bob's own quota has no room for a file that Alice made. He renames it in his folder, and every sync fails with "quota exceeded".
 # "forkguard mv" renames it.
-# Cause: internal/access/synced/send.go:147-151 removes the original and writes a new file. That counts against Bob, while the removal
-# frees room for Alice.
 # CONTROL=1: Bob made the file, and his quota is just as full.
 . "$(dirname "$0")/lib.bash"; up
 head -c 100000 /dev/urandom | as $([ -n "$CONTROL" ] && echo bob || echo alice) put - /team/report || exit 2

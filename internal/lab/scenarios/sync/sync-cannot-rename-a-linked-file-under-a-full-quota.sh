@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Renaming a file syncs even under a full quota.
 # A saved file has two names, and fills its directory's quota. Bob renames one of them in his folder, and every sync fails with "quota exceeded".
-# Cause: internal/access/synced/send.go:147-151 removes the old name and writes a new file. The old bytes still count for the other name.
 # CONTROL=1: the file has one name.
 . "$(dirname "$0")/lib.bash"; up
 head -c 900 /dev/urandom | as bob put - /team/tool || exit 2

@@ -3,8 +3,6 @@
 # Alice saves a huge file over "plan" by mistake, while Bob edits it. His sync moves his version aside, but has no room for hers. She restores
 # the earlier plan. His next sync deletes it for everybody, with exit code 0, though nobody has deleted anything.
 # A kill or a lost network between the move and the fetch leaves the same state.
-# Cause: internal/access/synced/round.go:284-298 frees the name, and leaves the old agreement on it. If the saved file is then the agreed one
-# again, plan/plan.go:126 takes the missing name for Bob's deletion.
 # CONTROL=1: her mistake fits on his disk.
 . "$(dirname "$0")/disk.bash"; up; new_disk 16M
 echo agreed | as alice put - /team/plan && as alice snapshot add before >/dev/null && as bob sync $D/folder /team || exit 2

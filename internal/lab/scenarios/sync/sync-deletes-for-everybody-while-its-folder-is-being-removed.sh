@@ -2,8 +2,6 @@
 # A sync changes nothing if the folder is being removed.
 # Bob runs a plain "rm -rf" on his whole folder while "sync --watch --exclude node_modules" runs. The files that rm has
 # reached before node_modules are deleted for everybody, and from Alice's folder.
-# Cause: internal/access/synced/synced.go:342-376 takes a removal for finished once no synced file has gone for 300 ms and the
-# record is still there. The scan does not look into what is excluded (scan.go:70), and rm spends seconds there.
 # CONTROL=1: node_modules is empty.
 . "$(dirname "$0")/lib.bash"; up
 F=$T/folder

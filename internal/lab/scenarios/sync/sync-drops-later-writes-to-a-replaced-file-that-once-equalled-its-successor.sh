@@ -2,8 +2,6 @@
 # Writes to a file that a sync has replaced come back as a conflict, for a week on Linux.
 # A program of Bob's keeps a log open. Alice empties that log, and his sync replaces it. The program then empties its log too, and a
 # sync passes. All that the program writes from then on is in no file anywhere, and no sync says so.
-# Cause: internal/access/synced/aside.go:152-161. A file in the corner that has the new version's bytes is taken for the fetched copy
-# and deleted, though it has another inode and is known to be open for writing.
 # CONTROL=1: the program does not empty its log.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/folder && echo started >$T/folder/app.log && as bob sync $T/folder /team || exit 2

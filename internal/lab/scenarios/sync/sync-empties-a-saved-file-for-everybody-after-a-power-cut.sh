@@ -3,8 +3,6 @@
 # Bob writes a new file and edits another, and his sync saves both. Alice gets them. Bob's machine then loses power, before the kernel has
 # written their bytes, which takes it up to 30 s. His next sync sends the empty or shortened files that ext4 has left, as edits, with exit code 0 and
 # no conflict. They replace the saved work on the servers and in Alice's folder.
-# Cause: the record is made durable (internal/access/synced/record.go:287, :391) with the agreement on a local file (send.go:113, :209)
-# whose bytes nobody has synced. Only directories are (record.go:312). So after a crash the record is newer than the file.
 # CONTROL=1: the disk is flushed before the power goes.
 . "$(dirname "$0")/disk.bash"; up; new_disk 256M
 mv $C/users/bob $D/home && ln -s $D/home $C/users/bob && mkdir $D/folder && echo "first draft" >$D/folder/plan || exit 2

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # Permissions that were changed on one side are so on the other after a sync.
 # Alice and Bob apply the same patch to a file, and Bob also makes it private with chmod 600. No sync ever sends his mode, or says so.
-# Cause: when both sides have come to the same bytes, internal/access/synced/round.go:272 records both present modes as
-# agreed (plan/plan.go:137), without asking which has changed.
 # CONTROL=1: Alice does not apply the patch.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/his && echo old >$T/his/config && as bob sync $T/his /team && as alice sync $T/hers /team || exit 2

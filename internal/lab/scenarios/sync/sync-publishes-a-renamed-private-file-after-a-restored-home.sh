@@ -3,7 +3,6 @@
 # damaged or another device's.
 # Alice's home is restored from a backup. She has moved a private file out under a new name, unchanged. Her record is whole and has the file's
 # inode, size and time, but the sync publishes it. The first sync after "recover" takes the same way.
-# Cause: internal/access/synced/origin.go:75 drops the whole tree (record.go:181) before private.go:138 has looked for what has moved.
 # CONTROL=1: the home is not restored.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/keys && as alice rule set /team/keys --readers alice >/dev/null 2>&1 && cp -a $C/users/alice $T/backup || exit 2

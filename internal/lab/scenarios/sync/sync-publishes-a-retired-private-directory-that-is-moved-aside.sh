@@ -2,8 +2,6 @@
 # A sync changes nothing, and exits with 1, if a private directory has lost its rule, or was moved in the folder.
 # Alice retires a private directory: she removes its files, its rule and then itself. Bob's sync stops, as it should. He renames his copy
 # to keys.old to get it out of the way. His next sync exits with 0, and saves the private files where Carol reads them.
-# Cause: internal/access/synced/private.go:51-53 forgets that a directory was private as soon as its name is missing here, before
-# checkNoneLeavesPrivate has looked where it has gone. Either trigger alone stops the sync.
 # CONTROL=1: Alice leaves the rule.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/keys && as alice rule set /team/keys --readers alice,bob >/dev/null 2>&1 || exit 2

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A sync changes nothing, and exits with 1, if something was moved out of a private directory.
 # Alice moves a subdirectory that holds only symlinks out of one. The sync exits with 0, and Bob reads their names and targets.
-# Cause: internal/access/synced/private.go:160 and :201 look only at regular files.
 # CONTROL=1: the subdirectory also holds a file.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/deals/current && as alice rule set /team/deals --readers alice >/dev/null 2>&1 || exit 2

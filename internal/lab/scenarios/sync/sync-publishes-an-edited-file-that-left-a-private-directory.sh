@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # A sync changes nothing, and exits with 1, if a file was moved out of a private directory.
 # Alice adds a line to a private file and moves it out, between two syncs. The sync exits with 0, and Bob reads all of it.
-# Cause: internal/access/synced/private.go:169 and :202 know a moved file only by its inode, size and time together, so any
-# edit, or a mere touch, hides the move. So does an edit of each file of a subdirectory that is moved out.
 # CONTROL=1: she does not edit it. VARIANT=touch, or VARIANT=subdirectory, runs those cases.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/keys/prod && as alice rule set /team/keys --readers alice >/dev/null 2>&1 || exit 2

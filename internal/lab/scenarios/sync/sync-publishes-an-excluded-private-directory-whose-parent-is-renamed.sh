@@ -2,8 +2,6 @@
 # A sync changes nothing, and exits with 1, if a private directory was moved in the folder.
 # Alice has synced a private directory, and now excludes it by its path, to keep its files from being sent. She later renames its parent. The
 # pattern no longer matches, and the sync saves the private files where Bob reads them. The record still names the directory as private.
-# Cause: an exclusion drops the agreement (internal/access/synced/plan/plan.go:94), with the directory's inode and its files' identities, and
-# private.go:70, :181 and :201 check nothing without those.
 # CONTROL=1: she excludes nothing.
 . "$(dirname "$0")/lib.bash"; up
 as alice mkdir -p /team/app/keys && as alice rule set /team/app/keys --readers alice >/dev/null 2>&1 || exit 2

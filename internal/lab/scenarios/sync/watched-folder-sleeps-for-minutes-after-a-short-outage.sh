@@ -2,7 +2,6 @@
 # --watch syncs every second, or pauses ten times as long as an idle run takes, and waits out a lost network.
 # The node is silent for 15 s, which is less than --timeout. Once it is back, the watch syncs nothing in either direction for
 # some 140 s, and says nothing, though an idle run takes a few ms. After a longer outage it goes on within a second.
-# Cause: internal/cli/synced.go:205-206 counts the wait for the servers as the cost of an idle run, and sleeps ten times as long.
 # CONTROL=1: there is no outage.
 . "$(dirname "$0")/lib.bash"; up
 mkdir $T/folder && echo one >$T/folder/plan || exit 2
