@@ -6,7 +6,9 @@ Date: 2027-01-10. Status: fixed.
 
 **Cause.** A restore was known only by its record, which can come long before or after the files.
 
-**Fix.** The record remembers a hash of each earlier version. A file that has one of those again, with an earlier time, is kept as a conflict. An earlier time alone would not do, since `mv`, `tar` and a colleague's fast clock give that too. A file that was in the folder all along, as after `mv f.bak f`, counts as an edit. The first fix forgot a version once it had met it, and an independent test showed that a second restore then went through. It is now forgotten only on a disk that has no times of birth.
+**Fix.** The record remembers a hash of each earlier version. A file that has one of those again, with an earlier time, is kept as a conflict. An earlier time alone would not do, since `mv`, `tar` and a colleague's fast clock give that too. A file that comes from another synced name, as after `mv f.bak f`, counts as an edit.
+
+An independent test broke the first fix twice. It forgot a version once it had met it, so a second restore went through. And it let any file pass that was born before the agreed version, as a backup is that is moved into place.
 
 **Test.** `TestABackupThatIsRestoredBetweenRunsReplacesNothing`, and `sync-takes-a-backup-that-is-restored-over-its-folder-for-edits`.
 

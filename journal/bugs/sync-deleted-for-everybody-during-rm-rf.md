@@ -6,7 +6,7 @@ Date: 2027-01-10. Status: fixed.
 
 **Cause.** 300 ms in which no synced file vanished counted as the end of a removal. `rm` spent seconds in an excluded directory.
 
-**Fix.** The home lists the latest deletions, and they are put back if the record vanishes. [No pause can do instead](../what-a-sync-may-believe.md#a-folder-that-is-being-removed).
+**Fix.** The home lists the latest deletions, and they are put back if the record vanishes. [No pause can do instead](../what-a-sync-may-believe.md#a-folder-that-is-being-removed). At first `--anew` dropped an old list unread, which an independent test found.
 
 **Test.** `TestDeletionsComeBackOnlyIfTheFolderGoesSoonAfter`, and `sync-deletes-for-everybody-while-its-folder-is-being-removed`.
 

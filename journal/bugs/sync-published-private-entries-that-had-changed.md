@@ -6,7 +6,7 @@ Date: 2027-01-10. Status: fixed.
 
 **Cause.** A private file was known only by the agreement, and only by inode, size and time together. Each of those ways changed one, or dropped the agreement.
 
-**Fix.** Private entries have [traces of their own](../what-a-sync-may-believe.md#private-entries), and any one sign ties a new entry to one.
+**Fix.** Private entries have [traces of their own](../what-a-sync-may-believe.md#private-entries), and any one sign ties a new entry to one. An independent test found the first search quadratic in files of one size (`sync-is-quadratic-in-a-renamed-private-directory`), so suspects are now kept by their directory and their contents.
 
 **Test.** `TestAnyOneSignTiesAnEntryToAPrivateOne`, `TestADirectoryCountsAsPrivateOnceARunHasSeenItsRule` and `TestWholeRunsLoseNothingAndPublishNothing`.
 

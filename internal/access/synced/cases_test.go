@@ -14,7 +14,6 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/faketime"
-	"forkguard.dev/forkguard/internal/sys/fileid"
 )
 
 // cases gives each its own directory of one cluster, and two folders that have synced some files, which hold their own names.
@@ -80,6 +79,13 @@ func TestWhatIsSentIsOnTheDiskFirst(t *testing.T) {
 }
 
 func TestDeletionsComeBackOnlyIfTheFolderGoesSoonAfter(t *testing.T) {
+	age := func(m *machine) {
+		lists, err := filepath.Glob(m.memos() + "/*.removals/*")
+		must(m.t, err)
+		for _, list := range lists {
+			must(m.t, os.Rename(list, fmt.Sprintf("%s/%020d", filepath.Dir(list), time.Now().Add(-16*time.Minute).Unix())))
+		}
+	}
 	cases(t, []string{"a", "d/b", "d/e/c", "z"}, map[string]func(*testing.T, *machine, *machine){
 		"in several runs": func(t *testing.T, alice, bob *machine) {
 			bob.remove("a")
@@ -101,14 +107,19 @@ func TestDeletionsComeBackOnlyIfTheFolderGoesSoonAfter(t *testing.T) {
 		"long after": func(t *testing.T, alice, bob *machine) {
 			bob.remove("a")
 			bob.sync()
-			lists, err := filepath.Glob(bob.memos() + "/*.removals/*")
-			must(t, err)
-			for _, list := range lists {
-				must(t, os.Rename(list, fmt.Sprintf("%s/%020d", filepath.Dir(list), time.Now().Add(-16*time.Minute).Unix())))
-			}
+			age(bob)
 			bob.sync()
 			bob.remove(".")
 			bob.fails()
+		},
+		"anew, with no run in between": func(t *testing.T, alice, bob *machine) {
+			bob.remove("a")
+			bob.sync()
+			bob.remove(".")
+			age(bob)
+			bob.Anew = true
+			bob.sync()
+			bob.holds("a=a", "d/b=d/b", "d/e/c=d/e/c", "z=z")
 		},
 		"moved or made again": func(t *testing.T, alice, bob *machine) {
 			bob.move("d", "moved")
@@ -471,9 +482,6 @@ func TestABackupThatIsRestoredBetweenRunsReplacesNothing(t *testing.T) {
 		"the record first": restored(record, file),
 		"only the file":    restored(file, func(*machine, string) {}),
 		"twice": func(t *testing.T, _, bob *machine) {
-			if fileid.BirthOf(bob.path("f")) == 0 {
-				return // Such a disk cannot tell this from moving the first one back.
-			}
 			bob.write("f", "later")
 			bob.sync()
 			for range 2 {
@@ -481,6 +489,15 @@ func TestABackupThatIsRestoredBetweenRunsReplacesNothing(t *testing.T) {
 				bob.sync()
 			}
 			bob.holds("f=later", "f.conflict=f", "f.conflict=f")
+		},
+		"moved in": func(t *testing.T, _, bob *machine) {
+			backup := bob.elsewhere(bob.top)
+			file(backup, "")
+			bob.write("f", "later")
+			bob.sync()
+			must(t, os.Rename(backup.path("f"), bob.path("f")))
+			bob.sync()
+			bob.holds("f=later", "f.conflict=f")
 		},
 		"an undo is an edit": func(t *testing.T, _, bob *machine) {
 			bob.write("f", "new")

@@ -3,7 +3,6 @@ package synced
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"forkguard.dev/forkguard/internal/access/synced/plan"
 )
@@ -46,33 +45,33 @@ func (d *decoder) past() past {
 }
 
 // forgetRestored drops the agreement on each file that has been restored, so that both versions are kept. It reports whether there was one.
-func (r *run) forgetRestored(steps []plan.Step) (found bool) {
+func (r *run) forgetRestored(steps []plan.Step) bool {
+	var restored []*plan.Step
 	var known map[uint64]bool
-	for _, s := range steps {
+	var moved map[*plan.Step]*plan.Step
+	for i := range steps {
+		s := &steps[i]
 		now, agreed := s.Entry.Now[plan.Local], s.Entry.Agreed[plan.Local]
-		replaces := s.Op == plan.Copy && s.To == plan.Saved && s.Entry.Now[plan.Saved].Kind == plan.File && !isModeOnly(&s)
+		replaces := s.Op == plan.Copy && s.To == plan.Saved && s.Entry.Now[plan.Saved].Kind == plan.File && !isModeOnly(s)
 		if !replaces || now.Kind != plan.File || now.Mark.ModTime >= agreed.Mark.ModTime || len(r.record.past) == 0 {
 			continue
 		}
-		wasAround, knowsBirths := r.wasBornBy(s.Path, agreed.Mark)
-		if wasAround && now.Mark.ID != agreed.Mark.ID { // Its user has moved it back.
-			continue
-		}
 		if known == nil {
-			known = map[uint64]bool{}
+			known, moved = map[uint64]bool{}, r.findMoves(steps).from
 			for _, hash := range r.record.past {
 				known[hash] = true
 			}
 		}
-		read, err := r.readFile(s.Path, discard)
-		if hash := versionHash(s.Path, read.Sum); err == nil && known[hash] {
+		if moved[s] != nil { // Its user has moved it back from another name in the folder.
+			continue
+		}
+		if read, err := r.readFile(s.Path, discard); err == nil && known[versionHash(s.Path, read.Sum)] {
 			r.Say(r.local(s.Path) + " is an earlier version again, as after a restore; to have it replace the later one, move it back to that name")
-			r.record.agree(s.Path, s.Entry, plan.Pair{})
-			known[hash], found = knowsBirths, true // Without those, only forgetting it lets its user move it back.
+			restored = append(restored, s)
 		}
 	}
-	if found {
-		r.record.past = slices.DeleteFunc(r.record.past, func(hash uint64) bool { is, has := known[hash]; return has && !is })
+	for _, s := range restored {
+		r.record.agree(s.Path, s.Entry, plan.Pair{})
 	}
-	return found
+	return len(restored) > 0
 }

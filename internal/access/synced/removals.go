@@ -122,7 +122,7 @@ func (r *run) settleRemovals(ctx context.Context) error {
 		made, _ := strconv.ParseInt(f.Name()[:min(20, len(f.Name()))], 10, 64)
 		isOld := time.Since(time.Unix(made, 0)).Abs() > listedFor
 		switch {
-		case isOld && (!hasVanished || r.Anew):
+		case isOld && !hasVanished:
 		case !hasVanished:
 			continue
 		default:

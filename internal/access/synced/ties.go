@@ -18,13 +18,35 @@ type sign struct {
 	id            uint64
 	name          string
 	size, modTime int64
-	target        [32]byte
+	sum           [32]byte
 }
 
-// suspects are the paths of the private entries that have each sign.
-type suspects map[sign][]string
+// suspects are the paths of the private entries that have each sign, by the innermost private directory that holds them.
+type suspects map[sign]map[string][]string
 
-func (all suspects) add(s sign, name string) { all[s] = append(all[s], name) }
+func (t *tier) add(s sign, name string) {
+	dir := name
+	for dir != "." && !t.record.private[t.remote(dir)] {
+		dir = path.Dir(dir)
+	}
+	if t.suspects[s] == nil {
+		t.suspects[s] = map[string][]string{}
+	}
+	t.suspects[s][dir] = append(t.suspects[s][dir], name)
+}
+
+// find returns an entry with a sign that would leave its directory by going to a path, and that passes a test.
+func (t *tier) find(s sign, to string, ties func(from string) bool) string {
+	for dir, names := range t.suspects[s] {
+		if t.leftPrivate(dir, to) == "" {
+			continue
+		}
+		if i := slices.IndexFunc(names, ties); i >= 0 {
+			return names[i]
+		}
+	}
+	return ""
+}
 
 // isArrival reports whether a step is for a local entry that the saved side is to get, now or later.
 func isArrival(s *plan.Step) bool {
@@ -80,18 +102,19 @@ type tier struct {
 
 func (t *tier) suspect(name string, trace plan.State) {
 	if trace.Mark.ID != 0 {
-		t.suspects.add(sign{id: trace.Mark.ID}, name)
+		t.add(sign{id: trace.Mark.ID}, name)
 	}
 	fate := t.fateOf(name)
 	if fate == missing {
-		t.suspects.add(sign{name: path.Base(name)}, name)
+		t.add(sign{name: path.Base(name)}, name)
 	}
 	switch {
 	case fate == stays || trace.Sum == [32]byte{}:
 	case trace.Kind == plan.Symlink:
-		t.suspects.add(sign{target: trace.Sum}, name)
+		t.add(sign{sum: trace.Sum}, name)
 	case trace.Mark.Size > 0:
-		t.suspects.add(sign{size: trace.Mark.Size}, name)
+		t.add(sign{size: trace.Mark.Size}, name)
+		t.add(sign{size: trace.Mark.Size, sum: trace.Sum}, name)
 	}
 }
 
@@ -100,12 +123,12 @@ func (t *tier) suspectSaved(name string, e *plan.Entry) {
 	_, isTraced := t.record.traces[name]
 	if saved := e.Now[plan.Saved]; !isTraced && e.Agreed[plan.Local].Kind == plan.None && saved.Kind == plan.File {
 		modTime := t.saved.info(e).ModTime
-		t.suspects.add(sign{name: e.Name, size: saved.Mark.Size, modTime: modTime.Unix()}, name)
+		t.add(sign{name: e.Name, size: saved.Mark.Size, modTime: modTime.Unix()}, name)
 		if modTime.UnixNano() != 0 && saved.Mark.Size > 0 && e.Now[plan.Local].Kind == plan.None {
-			t.suspects.add(sign{size: saved.Mark.Size, modTime: modTime.UnixNano()}, name)
+			t.add(sign{size: saved.Mark.Size, modTime: modTime.UnixNano()}, name)
 		}
 	} else if !isTraced && saved.Kind == plan.Symlink && e.Now[plan.Local].Kind == plan.None {
-		t.suspects.add(sign{name: e.Name, target: saved.Sum}, name)
+		t.add(sign{name: e.Name, sum: saved.Sum}, name)
 	}
 	for _, child := range e.Children {
 		t.suspectSaved(name+"/"+child.Name, child)
@@ -176,7 +199,6 @@ func (t *tier) originOf(s *plan.Step) string {
 	if haveSameContents(now, agreed) && now.Kind.IsLeaf() { // Others have that already.
 		return ""
 	}
-	always := func(string) bool { return true }
 	tests := []struct {
 		applies bool
 		sign    sign
@@ -184,36 +206,48 @@ func (t *tier) originOf(s *plan.Step) string {
 	}{
 		{!isOldEntry, sign{id: now.Mark.ID}, func(from string) bool { return t.isSameEntry(from, s.Path, now) }},
 		{agreed.Kind == plan.None && s.Entry.Now[plan.Saved].Kind == plan.None, sign{name: s.Entry.Name}, always},
-		{now.Kind == plan.Symlink, sign{target: now.Sum}, always},
-		{now.Kind == plan.Symlink, sign{name: s.Entry.Name, target: now.Sum}, always},
+		{now.Kind == plan.Symlink, sign{sum: now.Sum}, always},
+		{now.Kind == plan.Symlink, sign{name: s.Entry.Name, sum: now.Sum}, always},
 		{now.Kind == plan.File, sign{name: s.Entry.Name, size: now.Mark.Size, modTime: timeOf(now.Mark).Unix()}, always},
 		{now.Kind == plan.File && now.Mark.ModTime != 0, sign{size: now.Mark.Size, modTime: now.Mark.ModTime}, func(from string) bool {
 			_, isSame, err := t.matches(t.walk.Context(), s.Path, t.record.find(from))
 			return isSame || err != nil
 		}},
-		{now.Kind == plan.File, sign{size: now.Mark.Size}, func(from string) bool {
-			if now.Sum == [32]byte{} {
-				read, err := t.readFile(s.Path, discard)
-				if now.Sum = read.Sum; err != nil { // It may hold still when it is sent.
-					return errors.Is(err, transfer.ErrChanged)
-				}
-			}
-			return now.Sum == t.record.traces[from].Sum
-		}},
 	}
+	from := ""
 	for _, test := range tests {
-		for _, from := range t.suspects[test.sign] {
-			if !test.applies || t.leftPrivate(from, s.Path) == "" || !test.ties(from) {
-				continue
-			}
-			if t.isSaved(s) {
-				return ""
-			}
-			return from
+		if from == "" && test.applies {
+			from = t.find(test.sign, s.Path, test.ties)
 		}
 	}
-	return ""
+	if from == "" && now.Kind == plan.File {
+		from = t.findByContents(s.Path, now)
+	}
+	if from != "" && t.isSaved(s) {
+		return ""
+	}
+	return from
 }
+
+// findByContents reads a file only if a private one has had its size.
+func (t *tier) findByContents(name string, now plan.State) string {
+	alike := t.find(sign{size: now.Mark.Size}, name, always)
+	if alike == "" {
+		return ""
+	}
+	if now.Sum == [32]byte{} {
+		read, err := t.readFile(name, discard)
+		if errors.Is(err, transfer.ErrChanged) { // It may hold still when it is sent.
+			return alike
+		} else if err != nil {
+			return ""
+		}
+		now.Sum = read.Sum
+	}
+	return t.find(sign{size: now.Mark.Size, sum: now.Sum}, name, always)
+}
+
+func always(string) bool { return true }
 
 // isSaved reports whether the readers of a path have its local entry already, though no agreement says so.
 func (t *tier) isSaved(s *plan.Step) bool {
