@@ -15,3 +15,4 @@ the second a move of every entry, which [was tried](../hiding-new-names.md). A z
 **The tests.** `TestALeaverCannotTestGuessesOfNewNames` and `TestKeysReachOnlyWhomTheRulesAllow` in `client`.
 
 **The cost.** If the leaver read any zone but the root's, `revoke` lists the names of each such zone, and waits two seconds more. A busy zone adds up to ten seconds.
+On a shared and overloaded machine, with one private directory of 1,000 files, it took 6.1 s against 2.6 s, in one run each.
