@@ -235,7 +235,6 @@ func TestKeysReachOnlyWhomTheRulesAllow(t *testing.T) {
 	t.Parallel()
 	for seed := range seeded.Seeds(t, 3) {
 		faketime.Run(t, fmt.Sprint(seed), func(t *testing.T) {
-			faketime.Parallel(t)
 			cluster, alice, bob := start(t, 1)
 			m := &keyModel{Cluster: cluster, t: t, rng: rand.New(rand.NewPCG(seed, 0)), alice: alice, rootKey: cluster.RootKey(), readers: map[string][]string{}}
 			m.add(bob, "bob", nil)
