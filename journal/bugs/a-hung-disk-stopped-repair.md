@@ -11,4 +11,4 @@ A draining node also called itself drained while a disk was out. It now says tha
 
 **Tests.** `TestNoWorkWaitsForeverForAHungDisk`, `TestAHungDisksReplacementIsUsed`, and the scenarios `a-hung-disk-stops-its-nodes-repair-for-good` and `a-hung-disks-replacement-is-never-used`.
 
-**Cost.** A change of goroutines for each call to a further disk, and a copy for each read. Work that needs the disk still waits for those 30 s.
+**Cost.** A change of goroutines for each call to a further disk, and a copy for each read. One timing of `put` and `get`, with small and large files, was too noisy on the shared machine to show it. Work that needs the disk still waits for those 30 s.
