@@ -9,6 +9,6 @@ After the rebuild the device has an alarm, though no server lied and no confirme
 have signed, and to the device that is what a rollback looks like. The read may also have shown a save that was ordered, never confirmed, and is now gone.
 
 **What was considered.** No device can let that pass. The servers could hold back reads as they do saves. But then one silent zone stops all work, where the manual
-promises that reads go on, and the administrator needs a read to drop the zones, so her devices would keep the alarm. Nothing was built.
+promises that reads go on, and the administrator needs a read to drop the zones, so her devices would keep the alarm. We weighed no other way, and built nothing.
 
 **The test.** The scenario `a-read-in-one-of-two-zones-ends-in-an-alarm`, which is expected to fail.

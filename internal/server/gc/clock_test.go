@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/faketime"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
@@ -141,7 +142,45 @@ func testASlowClientIsToldOfItsClock(t *testing.T) {
 	ok(t, bob.Close(ctx))
 }
 
-// To the device this is just what backdated marks look like, so it cannot do without the accusation.
+func TestOneFastNodeAmongRightOnesLeadsToNoAccusation(t *testing.T) {
+	openbug.Expect(t)
+	faketime.Test(t, testOneFastNodeAmongRightOnesLeadsToNoAccusation)
+}
+
+func testOneFastNodeAmongRightOnesLeadsToNoAccusation(t *testing.T) {
+	const nodes = 3
+	c := inproc.Start(t, nodes, "alice", "dave", "bob")
+	ctx := patient(t)
+	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
+	signedAt := time.Now().Add(month)
+	options := client.Options{Home: c.Home("bob"), NoVouches: true, Clock: func() time.Time { return signedAt }}
+	bob := fixture.Must(client.Open(ctx, options))
+	for range 2 { // a device leaves its first node
+		fixture.Must(bob.Stat(ctx, "/"))
+	}
+	for n := range nodes {
+		if c.Addr(n) == bob.Status().Node {
+			c.HoldNodeClock(n, signedAt)
+		}
+	}
+	fixture.Must(bob.WriteFile(ctx, "/bob", nil))
+	ok(t, bob.Close(ctx))
+	for n := range nodes {
+		c.SetNodeClock(n, 0)
+	}
+	awaitExpiry(t, ctx, c, time.Second, "alice")
+
+	for n := range nodes {
+		c.HoldNodeClock(n, signedAt)
+	}
+	bob = fixture.Must(client.Open(ctx, options))
+	_, err := bob.Stat(ctx, "/")
+	if err = errors.Join(err, bob.Close(ctx)); errors.Is(err, client.ErrTampering) {
+		openbug.Shown(t, "two of three nodes could have told the device that it was fast: %v", err)
+	}
+}
+
+// With no other node to ask, this is just what backdated marks look like, so the device cannot do without the accusation.
 func TestAClientWhoseNodeWasAsFastIsToldThatClocksMayBeTheCause(t *testing.T) {
 	faketime.Test(t, testAClientWhoseNodeWasAsFastIsToldThatClocksMayBeTheCause)
 }
