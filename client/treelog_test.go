@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/faketime"
+	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 // treeLog returns the changes at and below a path since an epoch, oldest first.
@@ -60,7 +61,7 @@ func testABookmarkIsGoodOnlyOnItsOwnHistory(t *testing.T) {
 		}
 	}
 
-	_, stranger, _ := start(t, 1)
+	stranger := as(t, inproc.Start(t, 1, "alice"), "alice")
 	for range 20 {
 		stranger.apply(stranger.file("/other", ""))
 	}

@@ -150,6 +150,7 @@ The README lists those that are [still open](../../README.md#known-issues).
 - [A killed writer's place in a queue lapses by a count of epochs](a-killed-writers-place-lapses-by-epochs.md)
 - [A lagging survivor took the history that was given up](a-lagging-survivor-took-the-abandoned-history.md)
 - [A large append starved behind small ones](a-large-append-starves.md)
+- [A large directory's past took a node past its memory](a-large-directorys-past-took-a-node-past-its-memory.md)
 - [A large layer had to fit in one batch](a-large-layer-had-to-fit-in-one-batch.md)
 - [A large listing missed a file that was closed meanwhile](a-large-listing-missed-a-file-that-was-closed.md)
 - [A late answer had the whole log sent again](a-late-answer-had-the-whole-log-sent-again.md)
@@ -172,6 +173,7 @@ The README lists those that are [still open](../../README.md#known-issues).
 - [A wait for a lock failed, for a lock that was never granted](a-lock-was-lost-before-it-was-granted.md)
 - [A log of a tree failed for a path that was once private](a-log-of-a-tree-failed-for-a-path-that-was-once-private.md)
 - [A log of a tree missed what happened while a parent was moved aside](a-log-of-a-tree-missed-a-parent-that-came-back.md)
+- [A log rebuilds a cold directory for each version](a-log-rebuilds-a-cold-directory-for-each-version.md)
 - [A long check of an update's blocks cost its writer a lock](a-long-check-cost-a-holder-its-lock.md)
 - [A long lineage hid a fork, and long admissions made a note unreadable](a-long-lineage-hid-a-fork.md)
 - [A long lineage hid the fork of a newcomer, or of a recovered device](a-long-lineage-hid-a-newcomers-fork.md)

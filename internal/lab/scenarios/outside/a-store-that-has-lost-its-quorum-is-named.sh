@@ -4,7 +4,6 @@
 # "no answer from the servers". It points to `cluster status`, which says "ready" and nothing of the store. This needs minio on the PATH.
 # Cause: internal/server/blocks/bucket/request.go:34 takes that code for throttling, and line 106 for a sign of life. Line 82 says so only after 60 s (line 23),
 # when the client has long gone.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 need minio curl python3
 export AWS_ACCESS_KEY_ID=tester AWS_SECRET_ACCESS_KEY=tester-secret
